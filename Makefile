@@ -70,6 +70,6 @@ $(BIN)/promtool: | system-packages
 # Otherwise each parser process of each concurrent import compiles these kernels itself.
 .venv/data-kernels: .venv/installed
 	$(SOURCE_PYTHON) -m dualgap generate $@.sample --rows 100 --partitions 1 --format libsvm
-	$(SOURCE_PYTHON) -c "from dualgap.data.readers import ReadOptions, read_rows; \
+	$(SOURCE_PYTHON) -c "from dualgap.formats.readers import ReadOptions, read_rows; \
 		list(read_rows('$@.sample/part-00000.libsvm', ReadOptions()))"
 	touch $@

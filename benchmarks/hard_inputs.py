@@ -25,13 +25,13 @@ from scipy import sparse
 from benchmarks.in_process import InProcessJob
 from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import create_job, generate_partitions
-from dualgap.data.generator import GeneratorSettings
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import LOSSES, Objective
-from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.errors import NotCertifiedError
+from dualgap.model.objective import LOSSES, Objective
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.solver.controller import rules
 from dualgap.solver.warmup import load_kernels
+from dualgap.synthetic.generator import GeneratorSettings
 from tests.solver.problems import compute_objective, generate_rows
 
 # (l1, l2) in sum-loss units for rows of weight 1.
@@ -131,13 +131,13 @@ def generate_sentinels(seed: int, sentinel: float, pattern: str, row_count: int 
 
 
 def generate_partial_sentinels(
-    seed: int, sentinel: float, shares: tuple[float, float], overlap: float, row_count: int = 800
+    seed: int, sentinel: float, fractions: tuple[float, float], overlap: float, row_count: int = 800
 ) -> Rows:
-    """Select shares of each class. In those rows, replace the share overlap of 4 columns."""
+    """Select fractions of each class. In those rows, replace the fraction overlap of 4 columns."""
     generator = np.random.default_rng(seed)
     matrix = draw_small_columns(generator, row_count)
     labels = draw_labels(generator, matrix)
-    is_selected = generator.random(row_count) < np.take(shares, labels.astype(int))
+    is_selected = generator.random(row_count) < np.take(fractions, labels.astype(int))
     is_missing = is_selected[:, None] & (generator.random((row_count, 4)) < overlap)
     matrix[:, :4] = np.where(is_missing, sentinel, matrix[:, :4])
     return create_rows(matrix, labels)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.data.rows import Rows
+from dualgap.rows.sparse_rows import Rows
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.threads import Threads
@@ -21,7 +21,7 @@ from dualgap.solver.steps import (
     SolverState,
     calibrate_intercept,
     complete_step,
-    compute_absent_share,
+    compute_absent_fraction,
     create_solver_state,
     decide_step,
     get_dense_model,
@@ -191,9 +191,9 @@ class InProcessJob:
             (shard, shard.add_updates(total))
             for shard, total in zip(base.shards, totals, strict=True)
         ]
-        share = compute_absent_share(problem, parameters, reports)
+        fraction = compute_absent_fraction(problem, parameters, reports)
         reductions = [
-            shard.reduce_updates(sums, parameters.proximal, share) for shard, sums in pairs
+            shard.reduce_updates(sums, parameters.proximal, fraction) for shard, sums in pairs
         ]
         decision = decide_step(
             problem, base.state, parameters, reports, reductions, not self._pending

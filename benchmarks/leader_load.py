@@ -38,7 +38,7 @@ def main() -> None:
     add_cluster_arguments(parser)
     arguments = parser.parse_args()
     with start_cluster(arguments) as (cluster, client):
-        with patch("dualgap.protocol.import_planning.MIN_BLOCK_SIZE_FACTOR", 0):
+        with patch("dualgap.ingest.import_planning.MIN_BLOCK_SIZE_FACTOR", 0):
             client.import_files(DATASET, arguments.data)
         first = measure_job(cluster, client, max_rounds=1)
         short = measure_job(cluster, client, max_rounds=1)

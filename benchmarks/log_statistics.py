@@ -12,8 +12,8 @@ import functools
 import numpy as np
 
 from benchmarks.measurements import print_result
-from dualgap.data.parallel import count_cores, run_in_order
-from dualgap.data.synthetic.raw_logs import (
+from dualgap.runtime.parallel import count_cores, run_in_order
+from dualgap.synthetic.raw_logs import (
     ROW_GROUP_ROW_COUNT,
     LogSettings,
     Sample,
@@ -65,7 +65,7 @@ def main() -> None:
             "rows": row_count,
             "features": len(counts) * sampling,
             "features_per_row": len(counts) * sampling / row_count,
-            "singleton_share": float(np.mean(counts == 1)),
+            "singleton_fraction": float(np.mean(counts == 1)),
             "infrequent_entries_per_row": float(infrequent_count / row_count),
             "by_column": [round(len(column) * sampling / row_count, 3) for column in columns],
         }

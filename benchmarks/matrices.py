@@ -3,9 +3,9 @@
 import numpy as np
 import scipy.sparse
 
-from dualgap.data.normalization import merge_entries
-from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError
+from dualgap.rows.normalization import merge_entries
+from dualgap.rows.sparse_rows import Rows
 
 
 def convert_to_csr(rows: Rows, feature_count: int) -> scipy.sparse.csr_array:

@@ -234,7 +234,7 @@ def measure_leader_failures(
 
 
 def import_generated_rows(client: Client, dataset: str, arguments: argparse.Namespace) -> None:
-    from dualgap.data.generator import GeneratorSettings, generate_partition
+    from dualgap.synthetic.generator import GeneratorSettings, generate_partition
 
     settings = GeneratorSettings(arguments.rows, arguments.features, arguments.workers)
     partitions = {

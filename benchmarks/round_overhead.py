@@ -16,7 +16,7 @@ from benchmarks.main_job import (
 )
 from benchmarks.measurements import get_cpu_seconds
 from dualgap.client.jobs import create_job_options
-from dualgap.data.generator import GeneratorSettings, generate_partition
+from dualgap.synthetic.generator import GeneratorSettings, generate_partition
 
 ROWS_PER_WORKER = 512
 FEATURE_COUNT = 1000

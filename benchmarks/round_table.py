@@ -24,11 +24,11 @@ from scipy.special import expit
 from benchmarks.in_process import InProcessJob
 from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import count_rounds, create_job, generate_partitions
-from dualgap.data.generator import PARTITION_KEYS, GeneratorSettings
-from dualgap.data.objective import Loss, Objective
-from dualgap.data.readers import ReadOptions, list_partition_files, read_rows
-from dualgap.data.rows import Rows, concatenate_rows
+from dualgap.formats.readers import ReadOptions, list_partition_files, read_rows
+from dualgap.model.objective import Loss, Objective
+from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.solver.warmup import load_kernels
+from dualgap.synthetic.generator import PARTITION_KEYS, GeneratorSettings
 
 # The solver's constants were chosen on seeds below 6,000.
 SEEDS = (6001, 6002, 6003)

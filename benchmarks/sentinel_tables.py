@@ -19,9 +19,9 @@ from benchmarks.hard_inputs import (
     format_counts,
 )
 from benchmarks.simulation import create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import LOSSES
-from dualgap.data.rows import Rows
+from dualgap.model.objective import LOSSES
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.sparse_rows import Rows
 from dualgap.solver.warmup import load_kernels
 
 SENTINELS = -999, -9999, 99999, 999999999, 2**31 - 1, -(2**31), 9999999999, 0
@@ -46,15 +46,15 @@ def generate_table(generator: np.random.Generator, row_count: int, column_count:
     matrix = np.choose(generator.integers(len(kinds), size=column_count), kinds)
     corrupt_matrix = 1e6 * matrix
     for _ in range(generator.integers(1, 4)):
-        share, overlap = (
+        fraction, overlap = (
             generator.choice([0.002, 0.01, 0.1, 0.6]),
             generator.choice([0.5, 0.9, 0.99, 1]),
         )
         class_factors = generator.permutation([1, generator.choice([1, 1, 0.02, 0])])
         replacement = generator.choice(SENTINELS)
         if generator.random() < 0.2:
-            share, replacement = 4 / row_count, corrupt_matrix
-        is_row = generator.random(row_count) < share * class_factors[labels.astype(int)]
+            fraction, replacement = 4 / row_count, corrupt_matrix
+        is_row = generator.random(row_count) < fraction * class_factors[labels.astype(int)]
         is_column = generator.permutation(column_count) <= generator.integers(
             max(8, column_count // 2)
         )

@@ -6,12 +6,12 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks.in_process import InProcessJob
-from dualgap.data.generator import GeneratorSettings, generate_partition
-from dualgap.data.objective import Objective
-from dualgap.data.rows import Rows, slice_rows
-from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.errors import NotCertifiedError
+from dualgap.model.objective import Objective
+from dualgap.rows.sparse_rows import Rows, slice_rows
+from dualgap.rows.summary import merge_summaries, summarize_rows
 from dualgap.solver.problem import Method, create_problem
+from dualgap.synthetic.generator import GeneratorSettings, generate_partition
 
 GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 

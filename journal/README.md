@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the attempts and their measurements. Files are not rewritten afterwards, so their
-figures, paths and terms are those of their time. [docs/](../docs/) describes the current product. The files named `bug-*.md` describe one bug each.
+figures, paths and terms are those of their time. [docs/](../docs/) describes the current product. The files in [bugs/](bugs/) describe one bug each.
 
 A **record** is a measurement or a review of one commit, and decides nothing. When you add a file, add its row, and update the rows that it replaces.
 
@@ -87,6 +87,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 
 | File | Subject | Status |
 |---|---|---|
+| [source-layout.md](source-layout.md) | Packages by job, and the earlier names of modules and terms | Current |
 | [simulator.md](simulator.md) | Simulating whole nodes | Current |
 | [fault-tests.md](fault-tests.md) | Black-box fault tests | Current |
 | [test-suite.md](test-suite.md) | The duration of `make test` | Current |
@@ -98,6 +99,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [baseline.md](baseline.md) | The first working version, 76ed1a2 | Record |
 | [peers.md](peers.md) | One machine, against other solvers | Record |
 | [scale.md](scale.md) | Hundreds of machines, with the solver of 0.1.0 | Record |
+| [raw-log-generator.md](raw-log-generator.md) | Raw hourly logs, and the benchmark of the main job | Current |
 | [performance-0.1.0.md](performance-0.1.0.md) | Performance of 0.1.0 | Record |
 | [interfaces.md](interfaces.md) | A first use, and the cost of each feature | Record |
 | [review.md](review.md) | Reviews of the code and its assumptions | Record |

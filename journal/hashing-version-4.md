@@ -48,7 +48,7 @@ because Parquet stores them as numbers and CSV as text.
 
 **A new dataset no longer inherits an earlier version** from stored ones with its columns. That would have kept the merged strings on every
 cluster that has one old dataset, whereas a mix of versions is refused with the option to pass. `tests/client/test_hashing_inheritance.py`
-asserted the withdrawn behaviour and is deleted; `tests/client/test_column_types.py` has its remaining scenario.
+asserted the withdrawn behaviour and is deleted; `tests/client/datasets/test_column_types.py` has its remaining scenario.
 
 ## Measurements
 
@@ -79,7 +79,7 @@ around a single cell, which are now other strings on purpose.
 ## Withdrawn and open
 
 - A float 7.5 for a column that training read as the text `7,5` is refused. Version 3 gave both one key.
-- The tests of version 3's spellings now state that version. `test_documented_test_vectors` is replaced by `tests/data/test_hashing_cases.py`.
+- The tests of version 3's spellings now state that version. `test_documented_test_vectors` is replaced by `tests/formats/test_hashing_cases.py`.
 - Of 76 files of apache/parquet-testing, 62 are read by default. The others need a role, have an infinite value or a wrong checksum, or fail or
   yield no rows in pyarrow too. One file with very large strings was not tried.
 - [hashing-trial.md](hashing-trial.md) has the later changes to UUIDs, columns without values and groups.

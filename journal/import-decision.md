@@ -18,7 +18,7 @@ A corrected file also became the newest partition, which changed `--half-life` a
 ## Decision
 
 `protocol/import_decision.py` is one pure function of the stored partitions with their paths, the listed files, the [relations of their rows](row-identity.md)
-and the options. `docs/operations.md` states its rules. `client/imports.py` lists, parses, calls it and commits. It caches descriptions by fingerprint and
+and the options. `docs/operations.md` states its rules. `client/datasets/imports.py` lists, parses, calls it and commits. It caches descriptions by fingerprint and
 partitions by content, so after a conflict it only decides again. All four scenarios are now refused with status 2.
 
 | Choice | Alternative, and why not |
@@ -33,7 +33,7 @@ partitions by content, so after a conflict it only decides again. All four scena
 | A path records the digest of its file | A recompressed log would be parsed again in every import |
 | `--dry-run` uploads the new files, and garbage collection removes them | A prefix is checked against a stored block of the longer file |
 
-`coordinator/file_workers.py` stays. Without it, an import would omit the new files of an absent worker with status 0.
+`coordinator/maintenance/file_workers.py` stays. Without it, an import would omit the new files of an absent worker with status 0.
 
 ## Concurrency
 

@@ -20,7 +20,7 @@ state, and equal a new dry run. Real races of threads and coordinator faults sta
 a replacement's partitions in the order of its files. A second workload is ordinary hourly operation, in which any refusal fails the test.
 
 The model omits tables, files of fewer than 13 rows, and changes of a listed file during its import. The tables of scenarios have the first two, and
-`tests/data/test_moving_files.py` the last. Its absent workers are removed from the status that the client reads. One scenario stops real workers.
+`tests/files/test_moving_files.py` the last. Its absent workers are removed from the status that the client reads. One scenario stops real workers.
 
 ## Results
 
@@ -50,7 +50,7 @@ detected one (30 can be), and that every file which extends or shortens a partit
 | `test_worker_volumes`, `test_restored_files`, `test_unlisted_losses`, `test_unchecked_volumes`, `test_hidden_source_disks`, `test_withheld_removals`, and the lost disks of `test_imports` and `test_known_issues` | `test_replacement_on_workers.py`. The faults differed in inodes, times and markers, which no rule reads, so each state of the files is one case |
 | `test_import_rebase`, `test_loss_during_import`, `test_loss_before_rebase` | `test_concurrent_imports.py` |
 | `test_random_growth`, `test_random_replacements`, and the random restores | `test_import_model.py` |
-| Digests of prefixes, partitions of earlier releases, logarithms of other CPUs and downloads of rows | `test_row_relations.py`, `tests/data/test_row_identity.py`, `tests/client/test_duplicate_rows.py` |
+| Digests of prefixes, partitions of earlier releases, logarithms of other CPUs and downloads of rows | `test_row_relations.py`, `tests/rows/test_row_identity.py`, `tests/client/datasets/test_duplicate_rows.py` |
 
 ## Deleted tests
 

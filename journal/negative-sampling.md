@@ -51,7 +51,7 @@ L-BFGS; holdout ratio and log loss. "Offset" leaves the rows unweighted and adds
 Dividing the penalty by the rate removes three quarters of the excess at 0.1. The offset is better than any weighted model
 in log loss, and nearly calibrated at the unchanged penalty.
 
-In 0.2.0 the option still meant weights (0.3.0 changed that: bug-negative-sampling-overpredicts.md). It was released with that objective: stored certificates, audits and absolute penalties refer to it, and the
+In 0.2.0 the option still meant weights (0.3.0 changed that: bugs/bug-negative-sampling-overpredicts.md). It was released with that objective: stored certificates, audits and absolute penalties refer to it, and the
 hinge loss has no offset. The manual now states what holds, and gives the offset as a recipe with `--offset-column`.
 If the objective may change in a later release, the offset should become the correction for the logistic loss.
 

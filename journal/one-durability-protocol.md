@@ -5,9 +5,9 @@
 With etcd, witnesses vote on each root pointer. With SQLite, the store was authoritative, and five mechanisms tried to notice when it was wrong:
 marks that a commit might skip, their revisions in the store, disk ids, a list of awaited servers, and releases of drained disks. Root copies were a sixth.
 They were checked at a start, and each had a counterexample. Four lost acknowledged commits:
-[an old store beside read-only](bug-old-store-omits-an-undrain.md) or [corrupt marks](bug-io-errors-at-a-start-hide-the-marks.md),
-[a store replaced under a coordinator](bug-store-replaced-under-a-coordinator.md), [a store of another branch](bug-store-of-another-branch-is-served.md), and
-[a root without a copy](bug-declare-lost-cannot-recover-the-root.md). A commit took six syncs.
+[an old store beside read-only](bugs/bug-old-store-omits-an-undrain.md) or [corrupt marks](bugs/bug-io-errors-at-a-start-hide-the-marks.md),
+[a store replaced under a coordinator](bugs/bug-store-replaced-under-a-coordinator.md), [a store of another branch](bugs/bug-store-of-another-branch-is-served.md), and
+[a root without a copy](bugs/bug-declare-lost-cannot-recover-the-root.md). A commit took six syncs.
 
 ## The options
 

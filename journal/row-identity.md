@@ -8,7 +8,7 @@ accepted the job. It compared only prefixes, so a file with one corrected label 
 
 ## Decision
 
-The parser hashes each row once, and a partition stores about 590 bytes (`data/row_identity.py`). `find_copies` and `find_overlap` relate partitions by
+The parser hashes each row once, and a partition stores about 590 bytes (`rows/row_identity.py`). `find_copies` and `find_overlap` relate partitions by
 them, for an [import](import-decision.md) and for a job. Nothing has a timeout.
 
 | Part | Form | Reason |

@@ -13,7 +13,7 @@ file system.
 ### A lost disk or a moved window
 
 This section has the rules up to release 0.2.0. A marker on each file system has superseded them
-([bug-replacement-deletes-lost-files.md](bug-replacement-deletes-lost-files.md)).
+([bug-replacement-deletes-lost-files.md](bugs/bug-replacement-deletes-lost-files.md)).
 
 Both look like missing files. The first rule kept the partitions of a worker that listed no file, so the first new file on a
 replaced disk deleted them all. Options, by reasoning and not by measurement:

@@ -23,7 +23,7 @@ alternating runs).
   different results; the categories are the same up to their keys.
 - `np.log1p` gave different bits here with and without NumPy's AVX-512 code. A series of basic
   operations gave one digest compiled for this CPU, for a generic CPU and interpreted, within 2 ulp.
-  Version 1 keeps `np.log1p`, so its partitions have a second digest ([bug-rows-count-twice.md](bug-rows-count-twice.md)).
+  Version 1 keeps `np.log1p`, so its partitions have a second digest ([bug-rows-count-twice.md](bugs/bug-rows-count-twice.md)).
 
 The identity of a stored partition hashes the JSON of its specification. A new field with a default
 would have changed it, and `--replace` would have taken known files for others and deleted them. New

@@ -8,4 +8,6 @@ class KnownIssueError(Exception):
 
 
 def mark_known_issue(name):
-    return pytest.mark.xfail(strict=True, raises=KnownIssueError, reason=f"journal/bug-{name}.md")
+    return pytest.mark.xfail(
+        strict=True, raises=KnownIssueError, reason=f"journal/bugs/bug-{name}.md"
+    )

@@ -18,8 +18,8 @@ class FaultSchedule:
     """
 
     workers: int = 64
-    straggler_share: float = 0.05
-    preempted_share: float = 0.25
+    straggler_fraction: float = 0.05
+    preempted_fraction: float = 0.25
     time_scale: float = 1.0
     fault_seed: int = 0
     stages: str = "cold,refresh,refresh,refresh,undisturbed,preemption,audit"
@@ -47,10 +47,10 @@ class FaultSchedule:
 
     def _sample_stragglers(self, now: float) -> list[str]:
         interval_index = int(now / (STRAGGLER_SECONDS * self.time_scale))
-        return self._sample_workers(self.straggler_share, interval_index)
+        return self._sample_workers(self.straggler_fraction, interval_index)
 
     def _sample_preempted_workers(self) -> list[str]:
-        return self._sample_workers(self.preempted_share, "preemption")
+        return self._sample_workers(self.preempted_fraction, "preemption")
 
     def _sample_workers(self, share: float, key: str | int) -> list[str]:
         count = max(1, round(share * self.workers)) if share else 0

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 
 from benchmarks.retrain.faults import FaultSchedule
-from dualgap.data.synthetic.raw_logs import LogSettings, count_file_rows
+from dualgap.synthetic.raw_logs import LogSettings, count_file_rows
 
 WINDOW_HOURS = 168
 HALF_LIFE_HOURS = 72
@@ -78,7 +78,7 @@ PRESETS = {
         servers=2,
         metadata_nodes=0,
         readers=1,
-        straggler_share=0.0,
+        straggler_fraction=0.0,
         ids_per_row=_TARGET.worker_ids_per_row,
         link_megabytes=float("inf"),
         stages="cold,refresh,refresh,refresh",

@@ -9,7 +9,7 @@ from typing import Any
 
 from benchmarks.retrain.presets import HALF_LIFE_HOURS, WINDOW_HOURS, Preset
 from benchmarks.retrain.readers import MODEL
-from dualgap.data.synthetic.log_schema import IMPORT_OPTIONS
+from dualgap.synthetic.log_schema import IMPORT_OPTIONS
 
 DATASET = "retrain"
 Reply = dict[str, Any]

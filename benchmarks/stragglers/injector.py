@@ -23,8 +23,8 @@ LOSS_ROUND = 2
 def select_state(options: JobOptions, round_count: int, rank: int, worker_count: int) -> str:
     """Return "running", "slow" or "paused". All injectors draw the same sample of ranks."""
 
-    def is_sampled(share: float, seed: int) -> bool:
-        count = math.ceil(share * worker_count)
+    def is_sampled(fraction: float, seed: int) -> bool:
+        count = math.ceil(fraction * worker_count)
         return rank in random.Random(f"{options.job_id}/{seed}").sample(range(worker_count), count)
 
     if options.model == "slow" and is_sampled(0.01, 0):

@@ -3,7 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING, Any
 
-from dualgap.fork_locks import delay_forks
+from dualgap.runtime.fork_locks import delay_forks
 
 if TYPE_CHECKING:
     from dualgap.client.client import Client as Client
@@ -14,11 +14,11 @@ if TYPE_CHECKING:
     from dualgap.client.jobs import create_job_options as create_job_options
     from dualgap.client.reader import ModelReader as ModelReader
     from dualgap.cluster.local import LocalCluster as LocalCluster
-    from dualgap.data.model_file import load_model as load_model
-    from dualgap.data.row_scoring import predict_row as predict_row
-    from dualgap.data.scoring import predict_files as predict_files
-    from dualgap.data.specification import ReadOptions as ReadOptions
-    from dualgap.data.tables import predict_table as predict_table
+    from dualgap.model.model_file import load_model as load_model
+    from dualgap.schema.specification import ReadOptions as ReadOptions
+    from dualgap.scoring.file_scoring import predict_files as predict_files
+    from dualgap.scoring.row_scoring import predict_row as predict_row
+    from dualgap.scoring.table_scoring import predict_table as predict_table
 
 __version__ = "0.3.0"
 
@@ -32,11 +32,11 @@ _EXPORTING_MODULES = {
     "create_job_options": "client.jobs",
     "ModelReader": "client.reader",
     "LocalCluster": "cluster.local",
-    "load_model": "data.model_file",
-    "predict_files": "data.scoring",
-    "predict_row": "data.row_scoring",
-    "predict_table": "data.tables",
-    "ReadOptions": "data.specification",
+    "load_model": "model.model_file",
+    "predict_files": "scoring.file_scoring",
+    "predict_row": "scoring.row_scoring",
+    "predict_table": "scoring.table_scoring",
+    "ReadOptions": "schema.specification",
 }
 
 

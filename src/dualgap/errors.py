@@ -104,7 +104,7 @@ class DiskFullError(UnavailableError):
     """A server has no space for a write."""
 
 
-class ExpiredStampError(UnavailableError):
+class ExpiredWriteSequenceError(UnavailableError):
     """A change was not committed, and never will be, because its blobs must be written again."""
 
 

@@ -12,8 +12,8 @@ import pytest
 
 from dualgap import Client, LocalCluster, create_job_options
 from dualgap.cli.main import main
-from dualgap.data.locations import resolve_directory
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.files.locations import resolve_directory
 from dualgap.storage.server_health import ServerHealth
 from dualgap.transport.tcp import TcpNetwork
 from tests.client.problems import create_problem, write_partitions

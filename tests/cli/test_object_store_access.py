@@ -12,8 +12,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from dualgap.cluster.certificates import create_certificates
-from dualgap.data.readers import list_partition_files
 from dualgap.errors import DualgapError, InvalidInputError
+from dualgap.formats.readers import list_partition_files
 from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.transport.tls import AUTHORITY_FILE, load_tls
 from tests.cli.test_remote_input import Bucket

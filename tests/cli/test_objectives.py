@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from tests.client.problems import compute_objective, create_problem, write_libsvm
 from tests.solver.reference_solvers import compute_optimum
 

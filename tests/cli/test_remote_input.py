@@ -15,8 +15,8 @@ import pytest
 from moto.server import ThreadedMotoServer
 
 from dualgap.cli.main import main
-from dualgap.data.locations import format_location, parse_location
 from dualgap.errors import InvalidInputError
+from dualgap.files.locations import format_location, parse_location
 from tests.helpers import DUALGAP_COMMAND
 from tests.ingest.support import format_rows
 
@@ -176,9 +176,10 @@ def test_deleted_object_keeps_its_partition_until_a_deletion_is_stated(bucket, r
 
 OVERWRITING_PROGRAM = """
 import sys
-from dualgap.data import locations, specification
+from dualgap.files import locations
+from dualgap.schema import specification
 from dualgap.ingest.source_files import describe_file, encode_file, inspect_file
-from dualgap.protocol.import_planning import plan_partitions
+from dualgap.ingest.import_planning import plan_partitions
 
 path, options = locations.parse_location(sys.argv[1]), specification.ReadOptions()
 (plan,) = plan_partitions([describe_file(path, "part", options)], [], 1.0, None, 0).values()

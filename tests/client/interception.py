@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from dualgap.client.connection import Connection
+from dualgap.client.session.connection import Connection
 from dualgap.errors import DiskFullError
 from dualgap.protocol import api
 

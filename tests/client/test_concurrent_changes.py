@@ -12,16 +12,16 @@ from msgspec.structs import replace
 
 from dualgap import ReadOptions, create_job_options
 from dualgap.cli.main import main
-from dualgap.client import import_lease, imports, memory_sources
-from dualgap.client.connection import Connection
-from dualgap.client.local_sources import LocalFiles
-from dualgap.data.specification import FeatureSpecification
+from dualgap.client.datasets import import_lease, imports, memory_sources
+from dualgap.client.datasets.local_sources import LocalFiles
+from dualgap.client.session.connection import Connection
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol import api
 from dualgap.protocol.records import Partition
+from dualgap.schema.specification import FeatureSpecification
 from tests.client.interception import fail_request, intercept_request, run_before
 from tests.client.problems import create_problem, write_partitions
-from tests.coordinator.helpers import ENDLESS_OPTIONS
+from tests.coordinator.web.helpers import ENDLESS_OPTIONS
 
 
 @pytest.fixture
@@ -113,7 +113,7 @@ def test_replacement_keeps_a_returned_file_that_a_concurrent_import_skipped(
     assert sorted(list_names(shared_client, unique_name)) == ["part-0", "part-1", "part-2"]
 
 
-def test_replacement_keeps_a_grown_file_that_is_rotated_to_a_listed_name(
+def test_replacement_keeps_an_extended_file_that_is_rotated_to_a_listed_name(
     shared_client, paths, tmp_path, unique_name
 ):
     shared_client.import_files(unique_name, tmp_path)
@@ -198,9 +198,9 @@ def test_keep_last_never_deletes_the_newest_file_of_an_import_of_the_first_relea
         Partition(name, name, new.block_list, new.summary, 1, has_alphabetical_order=True)
         for name in names
     )
-    stamp = shared_client._send_read(api.OpenImport(unique_name)).stamp
+    write_sequence = shared_client._send_read(api.OpenImport(unique_name)).write_sequence
     shared_client._send_write(
-        api.AddPartitions(unique_name, FeatureSpecification(), partitions, stamp)
+        api.AddPartitions(unique_name, FeatureSpecification(), partitions, write_sequence)
     )
     shared_client._send_read(api.CloseImport(unique_name))
     assert run_command(f"dataset delete NAME --keep-last {keep_last}") == exit_status
@@ -387,7 +387,7 @@ def test_expiry_of_a_lease_does_not_repeat_a_committed_load(
             and not is_expired.is_set()
         ):
             is_expired.set()
-            return replace(reply, stamp=reply.stamp + 1)
+            return replace(reply, write_sequence=reply.write_sequence + 1)
         return reply
 
     async def delay_reply(send):

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from dualgap.client.connection import Connection
+from dualgap.client.session.connection import Connection
 from dualgap.errors import UnavailableError
 from dualgap.protocol.api import GetStatus
 

@@ -9,7 +9,7 @@ import pytest
 from dualgap import Client, LocalCluster, ModelReader, create_job_options
 from dualgap.cluster.certificates import create_certificates
 from dualgap.errors import PermissionDeniedError, UnavailableError
-from dualgap.node import dataset_evaluation
+from dualgap.operations import dataset_evaluation
 from dualgap.transport.calls import Access
 from tests.client.problems import create_problem, write_partitions
 from tests.helpers import wait_until

@@ -7,7 +7,7 @@ import pytest
 from dualgap import create_job_options
 from dualgap.cli.main import main
 from dualgap.errors import InvalidInputError
-from tests.coordinator.helpers import send_request
+from tests.coordinator.web.helpers import send_request
 
 INVALID_NAME = os.fsdecode(b"caf\xe9")
 

@@ -7,7 +7,7 @@ from dualgap.client.jobs import create_job_options
 from dualgap.errors import ConflictError, NotFoundError
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from tests.client.problems import create_problem
-from tests.coordinator.helpers import ENDLESS_OPTIONS
+from tests.coordinator.web.helpers import ENDLESS_OPTIONS
 
 
 @pytest.fixture

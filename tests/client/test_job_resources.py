@@ -1,7 +1,7 @@
 """A temporary job must leave no state behind."""
 
 from dualgap.client.estimator_jobs import train_on_rows
-from dualgap.data.matrices import create_rows
+from dualgap.rows.matrices import create_rows
 from tests.client.problems import create_problem
 
 

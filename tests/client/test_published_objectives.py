@@ -9,7 +9,7 @@ from dualgap import Client, ElasticNet, LocalCluster, create_job_options
 from dualgap.solver.certificate.bounds import Bounds
 from tests.client.problems import compute_objective
 from tests.client.test_uncertified_versions import run_job
-from tests.protocol.test_evaluation import create_evaluation
+from tests.training.test_evaluation import create_evaluation
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +59,7 @@ def test_large_offset_does_not_raise_the_limit(
         assert objective <= 2 * constant_objective
 
 
-def test_warm_start_withholds_starting_weights_with_a_large_penalty(client, unique_name):
+def test_warm_start_does_not_publish_starting_weights_with_a_large_penalty(client, unique_name):
     name, rows = unique_name, create_correlated_rows()
     source = run_job(client, name, rows, l2=1e-2).evaluated_version
     client.submit_job(
@@ -78,7 +78,7 @@ def test_dual_bound_corrects_an_underestimated_constant_objective(monkeypatch, p
     assert evaluation.is_publishable() == expected
 
 
-def test_estimator_warns_if_only_withheld_models_have_a_gap(monkeypatch, shared_cluster):
+def test_estimator_warns_if_only_unpublished_models_have_a_gap(monkeypatch, shared_cluster):
     wait_for_job = Client.wait_for_job
 
     def remove_evaluated_version(client, job_id):

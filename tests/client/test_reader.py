@@ -34,7 +34,7 @@ def test_reader_follows_certified_versions(shared_cluster, shared_client, model_
 def test_reader_scores_raw_columns_like_files(
     shared_cluster, shared_client, unique_name, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr("dualgap.data.tables.BATCH_CELL_COUNT", 9)
+    monkeypatch.setattr("dualgap.scoring.table_scoring.BATCH_CELL_COUNT", 9)
     path = tmp_path / "log.tsv"
     path.write_text("1\t3\t7\tnews\n0\t\t\t\n0\t20\t8\tsport\n1\t1\t7\tsport\n")
     options = ReadOptions(feature_count=512, numeric_columns=("1",), numeric_transform="log")

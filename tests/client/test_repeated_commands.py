@@ -9,7 +9,7 @@ from dualgap.errors import DiskFullError, NotFoundError
 from dualgap.protocol import api
 from tests.client.interception import fail_request
 from tests.client.problems import create_problem
-from tests.coordinator.helpers import send_request
+from tests.coordinator.web.helpers import send_request
 from tests.helpers import wait_until
 
 

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from benchmarks.matrices import convert_to_csr
-from dualgap.client import audits
-from dualgap.data.generator import GeneratorSettings, generate_partition
+from dualgap.client.models import audits
+from dualgap.synthetic.generator import GeneratorSettings, generate_partition
 from tests.client.problems import create_problem
 
 L2 = 1e-3
@@ -28,13 +28,13 @@ def import_partition(shared_client, unique_name, tmp_path):
     return import_partition
 
 
-def assert_logistic_certificate(model, matrix, shares, row_weights, offsets):
+def assert_logistic_certificate(model, matrix, fractions, row_weights, offsets):
     row_weights, l2 = row_weights / row_weights.sum(), model.metadata.objective.l2
 
     def compute_objective(parameters):
         weights, margins = parameters[:-1], matrix @ parameters[:-1] + parameters[-1] + offsets
-        loss = row_weights @ (np.logaddexp(0, margins) - shares * margins)
-        slopes = row_weights * (expit(margins) - shares)
+        loss = row_weights @ (np.logaddexp(0, margins) - fractions * margins)
+        slopes = row_weights * (expit(margins) - fractions)
         gradient = np.append(matrix.T @ slopes + l2 * weights, slopes.sum())
         return loss + l2 / 2 * weights @ weights, gradient
 
@@ -49,22 +49,24 @@ def assert_logistic_certificate(model, matrix, shares, row_weights, offsets):
 def test_decay_and_sampling_keep_the_classes(
     shared_client, unique_name, import_partition, classes, half_life, rates
 ):
-    matrix, shares = create_problem()
+    matrix, fractions = create_problem()
     for rows, rate in zip((slice(300), slice(300, None)), rates, strict=True):
-        import_partition(matrix[rows], np.where(shares[rows], classes[1], classes[0]), rate)
+        import_partition(matrix[rows], np.where(fractions[rows], classes[1], classes[0]), rate)
     shared_client.train_model(unique_name, unique_name, l2=L2, half_life=half_life)
     model = shared_client.download_model(unique_name)
     assert model.metadata.class_labels == classes
     row_weights = np.repeat([0.5 if half_life else 1.0, 1.0], 300)
-    assert_logistic_certificate(model, matrix, shares, row_weights, -np.log(np.repeat(rates, 300)))
+    assert_logistic_certificate(
+        model, matrix, fractions, row_weights, -np.log(np.repeat(rates, 300))
+    )
     assert shared_client.audit_version(unique_name).mismatches == []
 
 
 def test_audit_detects_classes_that_were_trained_as_rates(
     shared_client, unique_name, import_partition, monkeypatch
 ):
-    matrix, shares = create_problem()
-    import_partition(matrix, np.where(shares, 0.9, 0.1), sample_weights=np.full(600, 2.0))
+    matrix, fractions = create_problem()
+    import_partition(matrix, np.where(fractions, 0.9, 0.1), sample_weights=np.full(600, 2.0))
     shared_client.train_model(unique_name, unique_name)
     read_manifest = audits.read_manifest
 

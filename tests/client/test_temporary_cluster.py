@@ -4,7 +4,7 @@ from dualgap import LocalCluster
 from dualgap.client.temporary_cluster import TemporaryClient
 from dualgap.errors import UnavailableError
 from tests.client.problems import create_problem
-from tests.coordinator.helpers import ENDLESS_OPTIONS
+from tests.coordinator.web.helpers import ENDLESS_OPTIONS
 
 
 @pytest.mark.parametrize("node_id", ["worker-0", "server-0", "coordinator-0"])

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from dualgap import ReadOptions, create_job_options
-from dualgap.client import submissions
+from dualgap.client.datasets import submissions
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.api import DeleteDataset
 

@@ -41,7 +41,7 @@ def test_diverged_rounds_publish_no_version(shared_client, unique_name):
     assert versions[-1].version < job.round_count, "no round diverged"
 
 
-def test_withheld_versions_are_published_in_order(shared_client, unique_name):
+def test_deferred_versions_are_published_in_order(shared_client, unique_name):
     client, name = shared_client, unique_name
     job = run_job(client, name, create_problem(), loss="hinge")
     versions = [record.version for record in client.get_job(name).rounds if record.version]

@@ -7,7 +7,7 @@ from scipy.optimize import minimize
 from scipy.special import expit
 
 from dualgap import Client, LocalCluster
-from dualgap.node.committed_state import find_manifest
+from dualgap.checkpoints.committed_state import find_manifest
 from tests.client.problems import create_problem
 
 GAP = 1e-7

@@ -14,7 +14,7 @@ from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.errors import UnavailableError
 from tests.client.problems import create_problem
 from tests.compatibility.test_fixtures import FIXTURE_DIRECTORIES
-from tests.coordinator.helpers import send_request
+from tests.coordinator.web.helpers import send_request
 from tests.helpers import DUALGAP_COMMAND, wait_until
 
 EXIT_TIMEOUT = 120

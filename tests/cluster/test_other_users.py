@@ -14,9 +14,9 @@ from dualgap.cluster.data_directory import open_data_directory
 from dualgap.cluster.layout import read_layout
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.etcd_gateway import GATEWAY_HOST
-from dualgap.data.output_files import open_output
 from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.protocol.api import GetStatus
+from dualgap.runtime.output_files import open_output
 from dualgap.transport.tcp import TcpNetwork
 
 OTHER_USER_ID = 54321

@@ -5,8 +5,8 @@ import pytest
 from dualgap import LocalCluster
 from dualgap.cli.role import add_arguments, create_node_settings
 from dualgap.cluster import layout
-from dualgap.data.parallel import count_cores
 from dualgap.errors import InvalidInputError
+from dualgap.runtime.parallel import count_cores
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ PROGRAM = """
 import asyncio, signal, threading
 from dualgap.cli.main import run_program
 from dualgap.cluster import node_process
-from dualgap.concurrency import run_disk_operation
+from dualgap.runtime.concurrency import run_disk_operation
 
 def raise_memory_error(thread):
     raise MemoryError

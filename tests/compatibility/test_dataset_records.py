@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from dualgap.data.summary import RowSummary
-from dualgap.legacy.datasets import decode_dataset
+from dualgap.migrations.dataset_records import decode_dataset
 from dualgap.protocol.records import FilePath
+from dualgap.rows.summary import RowSummary
 from dualgap.storage.records import encode_record
 
 SUMMARY = RowSummary(*[0] * 10, ())

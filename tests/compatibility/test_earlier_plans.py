@@ -8,15 +8,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from dualgap.coordinator import job_runner
-from dualgap.data.matrices import create_rows
-from dualgap.data.specification import FeatureSpecification
-from dualgap.data.summary import summarize_rows
+from dualgap.coordinator.jobs import job_runner
 from dualgap.errors import NotCertifiedError
-from dualgap.protocol.manifest import Block, select_block
-from dualgap.protocol.planning import create_plan
 from dualgap.protocol.records import BlockReference, Dataset, JobOptions, Partition
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.summary import summarize_rows
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobRange
+from dualgap.training.manifest import Block, select_block
+from dualgap.training.planning import create_plan
 
 
 def test_block_from_an_earlier_leader_weights_its_negatives():

@@ -13,8 +13,8 @@ from sklearn.datasets import load_svmlight_file
 
 from dualgap import Client, LocalCluster, load_model, predict_files
 from dualgap.cluster.layout import read_layout
-from dualgap.data.model_file import ModelMetadata
-from tests.client.test_audit import substitute_version
+from dualgap.model.model_file import ModelMetadata
+from tests.client.models.test_audit import substitute_version
 from tests.compatibility.fixed_ports import lock_fixed_ports
 from tests.helpers import wait_until
 
@@ -148,7 +148,9 @@ def test_finished_job_exports_the_same_file(client, fixture_directory, tmp_path)
 
 @pytest.mark.parametrize("fixture_directory", ETCD_DIRECTORIES, ids=lambda path: path.name)
 @pytest.mark.parametrize("omitted_pattern", ["etcd", "mark-*"])
-def test_etcd_data_and_marks_each_hold_the_root(fixture_directory, tmp_path, omitted_pattern):
+def test_etcd_data_and_witness_records_each_hold_the_root(
+    fixture_directory, tmp_path, omitted_pattern
+):
     """Each restores the other, so the complete fixture would open with one of them unreadable."""
     with open_copy(fixture_directory, tmp_path, omitted_pattern) as client:
         version = client.get_version("finished")

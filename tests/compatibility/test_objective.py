@@ -3,11 +3,11 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from dualgap.data.matrices import create_rows
-from dualgap.data.model_file import Model, ModelMetadata
-from dualgap.data.objective import LOSSES, Objective
-from dualgap.data.specification import FeatureSpecification
-from dualgap.legacy.objective import sum_losses
+from dualgap.migrations.solver_state.objective import sum_losses
+from dualgap.model.model_file import Model, ModelMetadata
+from dualgap.model.objective import LOSSES, Objective
+from dualgap.rows.matrices import create_rows
+from dualgap.schema.specification import FeatureSpecification
 
 
 @pytest.mark.parametrize("loss", LOSSES)

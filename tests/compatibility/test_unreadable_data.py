@@ -11,13 +11,13 @@ from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.consensus.root_register import RootPointer, RootRegister
 from dualgap.errors import FormatVersionError
-from dualgap.legacy.records import Manifest
+from dualgap.migrations.solver_state.records import Manifest
 from dualgap.protocol.records import Root
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.records import decode_record, encode_record
 from dualgap.transport.tcp import TcpNetwork
 from tests.compatibility.test_fixtures import RELEASE_DIRECTORY, start_copy
-from tests.coordinator.helpers import send_request
+from tests.coordinator.web.helpers import send_request
 from tests.helpers import wait_until
 
 TIMEOUT = 60.0
@@ -31,21 +31,24 @@ async def commit_earlier_shard_format(directory, server_set):
     blobs.server_set = server_set
     register = RootRegister(metadata, blobs, "")
     pointer = await register.read_pointer()
-    root, stamp = await blobs.get_record(pointer.digest, Root, TIMEOUT), pointer.sequence + 1
+    root, write_sequence = (
+        await blobs.get_record(pointer.digest, Root, TIMEOUT),
+        pointer.sequence + 1,
+    )
     version = root.models[MODEL].versions[-1]
     manifest = await blobs.get_record(version.manifest, dict, TIMEOUT)
     state = msgspec.msgpack.decode(await blobs.get_blob(manifest["shards"][0][0], TIMEOUT))
     content = msgspec.msgpack.encode({**state, "format_version": 2})
-    manifest["shards"][0][0] = await blobs.put_blob(content, stamp, TIMEOUT)
-    version = replace(version, manifest=await blobs.put_record(manifest, stamp, TIMEOUT))
+    manifest["shards"][0][0] = await blobs.put_blob(content, write_sequence, TIMEOUT)
+    version = replace(version, manifest=await blobs.put_record(manifest, write_sequence, TIMEOUT))
     versions = {MODEL: version, "lasso": root.models["lasso"].versions[0]}
     models = {
         name: replace(root.models[name], versions=(replace(version, weights=None),))
         for name, version in versions.items()
     }
-    root = replace(root, sequence=stamp, models=models, jobs=())
-    digest = await blobs.put_record(root, stamp, TIMEOUT)
-    await register.swap_pointer(pointer, RootPointer(stamp, digest))
+    root = replace(root, sequence=write_sequence, models=models, jobs=())
+    digest = await blobs.put_record(root, write_sequence, TIMEOUT)
+    await register.swap_pointer(pointer, RootPointer(write_sequence, digest))
     await network.close()
     await metadata.close()
 

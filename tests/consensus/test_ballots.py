@@ -5,9 +5,9 @@ import contextlib
 
 import pytest
 
-from dualgap.consensus.mark_file import MarkFile, WitnessState
-from dualgap.consensus.root_record import INITIAL_RECORD, RaiseMark, RootPointer
+from dualgap.consensus.root_record import INITIAL_RECORD, RootPointer, StoreWitnessRecord
 from dualgap.consensus.stored_record import read_root_record
+from dualgap.consensus.witness_record_file import WitnessRecordFile, WitnessState
 from dualgap.errors import UnavailableError
 from dualgap.storage.record_files import write_record_file
 from tests.consensus.test_root_register import advance_pointer, run_maintenance
@@ -64,12 +64,12 @@ async def test_restarted_witness_keeps_its_promise(is_disk_lost):
     base = await read_root_record(cluster.metadata)
     late = base.derive_record(RootPointer(2, "late"), base.witnesses)
     for address in "s0", "s1":
-        await cluster.call(address, RaiseMark(base, (9, "candidate")), 5.0)
-    await cluster.call("s2", RaiseMark(late), 5.0)
+        await cluster.call(address, StoreWitnessRecord(base, (9, "candidate")), 5.0)
+    await cluster.call("s2", StoreWitnessRecord(late), 5.0)
     cluster.start_server("s0", MemoryDisk() if is_disk_lost else None)
     cluster.start_server("s1")
     for address in "s0", "s1":
-        reply = await cluster.call(address, RaiseMark(late), 5.0)
+        reply = await cluster.call(address, StoreWitnessRecord(late), 5.0)
         assert reply.promised_ballot == (9, "candidate") and not reply.is_vote
 
 
@@ -78,7 +78,7 @@ async def test_idle_leader_supersedes_the_ballot_of_a_failed_candidate():
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     pointer = await advance_pointer(register)
-    request = RaiseMark(await read_root_record(cluster.metadata), (9, "candidate"))
+    request = StoreWitnessRecord(await read_root_record(cluster.metadata), (9, "candidate"))
     for address in cluster.servers:
         await cluster.call(address, request, 5.0)
         cluster.start_server(address)
@@ -114,16 +114,16 @@ async def test_witness_catches_up_after_a_duplicate_has_voted(server_count):
         assert await register.read_pointer() == acknowledged
 
 
-def test_mark_files_without_ballots_load_and_are_superseded():
+def test_witness_record_files_without_ballots_load_and_are_superseded():
     disk = MemoryDisk()
     first = INITIAL_RECORD.derive_record(RootPointer(1, "first"), ())
     second = first.derive_record(RootPointer(2, "second"), ())
     for name, record in ("mark-0", second), ("mark-1", first):
         write_record_file(disk, name, record)
-    file = MarkFile(disk)
+    file = WitnessRecordFile(disk)
     assert file.load_state() == WitnessState(second)
     file.save_state(state := WitnessState(second, (1, "leader"), {"s0": (1, "process")}))
-    assert MarkFile(disk).load_state() == state
+    assert WitnessRecordFile(disk).load_state() == state
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no remaining node knows the commit")
@@ -146,11 +146,11 @@ async def test_commit_survives_a_rollback_an_old_disk_and_a_witness_that_is_decl
     assert await register.recover_pointer() == acknowledged
 
 
-def test_mark_with_a_corrupt_header_and_corrupt_content_is_ignored():
+def test_witness_record_with_a_corrupt_header_and_corrupt_content_is_ignored():
     disk = MemoryDisk()
-    MarkFile(disk).save_state(
+    WitnessRecordFile(disk).save_state(
         WitnessState(INITIAL_RECORD.derive_record(RootPointer(1, "first"), ()))
     )
     disk.corrupt_byte("mark-0", 1)
     disk.corrupt_bytes(b"first")
-    assert MarkFile(disk).load_state() == WitnessState()
+    assert WitnessRecordFile(disk).load_state() == WitnessState()

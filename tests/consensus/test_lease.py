@@ -16,7 +16,7 @@ async def create_leases():
 
 
 @use_virtual_time
-async def test_restarted_holder_acquires_at_once():
+async def test_restarted_owner_acquires_at_once():
     store, _, _ = await create_leases()
     assert await measure_duration(LeaderLease(store, "a").acquire_lease()) < 0.1
 

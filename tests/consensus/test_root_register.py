@@ -4,15 +4,15 @@ import random
 
 import pytest
 
-from dualgap.consensus.mark_file import MarkFile, WitnessState
 from dualgap.consensus.root_record import (
     INITIAL_POINTER,
     INITIAL_RECORD,
-    RaiseMark,
     RootPointer,
+    StoreWitnessRecord,
     Witness,
 )
 from dualgap.consensus.stored_record import ROOT_KEY, read_root_record
+from dualgap.consensus.witness_record_file import WitnessRecordFile, WitnessState
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.storage.records import encode_record
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
@@ -77,7 +77,7 @@ async def test_two_witnesses_are_necessary_and_sufficient():
 
 
 @use_virtual_time
-async def test_witnesses_with_full_disks_still_store_marks():
+async def test_witnesses_with_full_disks_still_store_witness_records():
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register, 4)
@@ -239,7 +239,7 @@ def move_witness(cluster):
 
 @use_virtual_time
 async def test_server_at_the_old_address_does_not_substitute_for_a_moved_witness():
-    """The silent witness has the only mark of the last commit, and only one disk is old."""
+    """The silent witness has the only record of the last commit, and only one disk is old."""
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register)
@@ -262,7 +262,7 @@ async def test_server_at_the_old_address_does_not_substitute_for_a_moved_witness
 
 @pytest.mark.parametrize("replacement", ["same_address", "new_address", "drain"])
 @use_virtual_time
-async def test_mark_survives_the_replacement_of_every_witness(replacement):
+async def test_witness_record_survives_the_replacement_of_every_witness(replacement):
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register)
@@ -305,14 +305,14 @@ async def test_erased_store_with_unknown_witnesses_is_not_a_new_cluster():
 
 @pytest.mark.parametrize("forked_address", ["s1", "s2"])
 @use_virtual_time
-async def test_empty_witness_does_not_adopt_an_unmarked_fork(forked_address):
+async def test_empty_witness_does_not_adopt_an_unacknowledged_fork(forked_address):
     for seed in range(5):
         cluster = MemoryCluster(3, seed=seed)
         register = cluster.create_register()
         await advance_pointer(register)
         base = await read_root_record(cluster.metadata)
         fork = base.derive_record(RootPointer(2, "rolled back"), base.witnesses)
-        await cluster.call(forked_address, RaiseMark(fork), 5.0)
+        await cluster.call(forked_address, StoreWitnessRecord(fork), 5.0)
         pointer = await advance_pointer(register)
         cluster.start_server("s0", MemoryDisk())
         assert await register.recover_pointer() == pointer
@@ -323,7 +323,7 @@ async def create_forks(cluster, addresses_by_record):
     for record, addresses in addresses_by_record.items():
         cluster.metadata.values[ROOT_KEY] = encode_record(record)
         for address in addresses:
-            await cluster.call(address, RaiseMark(record), 5.0)
+            await cluster.call(address, StoreWitnessRecord(record), 5.0)
 
 
 @pytest.mark.parametrize("is_store_behind", [False, True])
@@ -361,16 +361,16 @@ async def test_recovery_adopts_a_rolled_back_change_of_witnesses_that_has_a_majo
     assert await register.recover_pointer() == pointer
 
 
-def test_torn_mark_write_keeps_the_previous_mark():
+def test_torn_witness_record_write_keeps_the_previous_witness_record():
     disk = MemoryDisk()
     first = INITIAL_RECORD.derive_record(RootPointer(1, "first"), ())
-    MarkFile(disk).save_state(WitnessState(first))
+    WitnessRecordFile(disk).save_state(WitnessState(first))
     for _ in range(2):
-        file = MarkFile(disk)
-        assert file.load_state().mark == first
+        file = WitnessRecordFile(disk)
+        assert file.load_state().witness_record == first
         file.save_state(WitnessState(first.derive_record(RootPointer(2, "second"), ())))
         disk.corrupt_bytes(b"second")
-    assert MarkFile(disk).load_state().mark == first
+    assert WitnessRecordFile(disk).load_state().witness_record == first
 
 
 class RegisterHistory:

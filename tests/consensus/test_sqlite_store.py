@@ -13,14 +13,14 @@ import pytest
 
 from dualgap.consensus.sqlite_store import SqliteStore
 from dualgap.errors import UnavailableError
-from dualgap.node.retries import retry_unavailable
+from dualgap.runtime.retries import retry_unavailable
 from tests.helpers import wait_until
 
 TIMEOUT = 30.0
 WRITER_SCRIPT = """
 import asyncio, itertools, pathlib, sys
 from dualgap.consensus.sqlite_store import SqliteStore
-from dualgap.node.retries import retry_unavailable
+from dualgap.runtime.retries import retry_unavailable
 
 async def write_values():
     store = SqliteStore(pathlib.Path(sys.argv[1]))

@@ -7,11 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from dualgap import Client
-from dualgap.client.connection import Connection
-from dualgap.concurrency import get_loop_time
+from dualgap.client.session.connection import Connection
 from dualgap.coordinator import dataset_queue
 from dualgap.errors import StaleRequestError
 from dualgap.protocol.api import AddPartitions, DeleteDataset
+from dualgap.runtime.concurrency import get_loop_time
 from tests.client.problems import create_problem
 from tests.simulation.loop import Scheduler
 

@@ -8,11 +8,11 @@ from tests.faults.checks.datasets import check_datasets
 from tests.faults.checks.gaps import check_gaps
 from tests.faults.checks.imports import check_imports
 from tests.faults.checks.jobs import check_jobs
+from tests.faults.checks.publication import check_unpublished_models
 from tests.faults.checks.reads import check_reads
 from tests.faults.checks.reassignments import check_reassignments
 from tests.faults.checks.report import Report
 from tests.faults.checks.rounds import check_round_counts
-from tests.faults.checks.withholding import check_withheld_models
 from tests.faults.history import History
 
 # The documented outcomes of a valid request. Any request can also get no response.
@@ -48,7 +48,7 @@ def check_history(
     check_reads(history, report)
     check_jobs(history, report)
     check_round_counts(history, max_rounds, report)
-    check_withheld_models(history, datasets, report)
+    check_unpublished_models(history, datasets, report)
     check_imports(history, report)
     check_datasets(history, report)
     check_gaps(history, datasets, use_optimum, report)

@@ -14,13 +14,21 @@ UPDATE_SLICE = b"PushUpdate"
 SHARD_SUM = b"SumUpdates"
 SHARD_STEP = b"ApplyStep"
 BLOB_WRITE = b"PutBlob"
-MARK_UPDATE = b"RaiseMark"
+WITNESS_RECORD_UPDATE = b"StoreWitnessRecord"
 IMPORT_COMMIT = b"AddPartitions"
 DATASET_DELETION = b"DeleteDataset"
 DOWNLOAD = rb"/weights\S* HTTP"
 ROOT_SWAP = rb'"request_put": ?\{"key": ?"' + re.escape(base64.b64encode(b"dualgap/root"))
 ROUND_MESSAGES = b"|".join(
-    [ANNOUNCEMENT, MODEL_PULL, UPDATE_SLICE, SHARD_SUM, SHARD_STEP, BLOB_WRITE, MARK_UPDATE]
+    [
+        ANNOUNCEMENT,
+        MODEL_PULL,
+        UPDATE_SLICE,
+        SHARD_SUM,
+        SHARD_STEP,
+        BLOB_WRITE,
+        WITNESS_RECORD_UPDATE,
+    ]
 )
 
 

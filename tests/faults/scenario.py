@@ -78,7 +78,7 @@ class Scenario:
     def run_endless_job(self, **options: object) -> Iterator[str]:
         """Train during the context, and audit afterwards.
 
-        The shared vector accumulates all updates of a job, so one audit covers all its rounds.
+        The dual aggregate accumulates all updates of a job, so one audit covers all its rounds.
         """
         job_id = self.submit_job(**ENDLESS_OPTIONS | options)
         self.wait_for_all_workers()

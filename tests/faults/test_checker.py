@@ -109,8 +109,11 @@ class ExampleHistory:
     def add_job(self, time, job, status=200):
         self.add_event("job", time, {"job_id": "job"}, status, job)
 
-    def add_withheld_model(self, primal, unevaluated_block_count=0, next_version=5):
-        """Add a job that withholds its second model. The constant model's objective is 0.69."""
+    def add_unpublished_model(self, primal, unevaluated_block_count=0, next_version=5):
+        """Add a job that does not publish its second model.
+
+        The constant model's objective is 0.69.
+        """
         job = self.create_job(3, "cancelled") | {"id": "other"}
         for record, number in zip(job["round_history"], (4, 0, next_version), strict=True):
             record["version"] = record["version"] | {"job": "other", "version": number}
@@ -163,9 +166,9 @@ ALTERATIONS = [
         "recent_version_collected",
         lambda run: (run.add_read(13, "1", None, 410), run.add_read(14, "latest", run.versions[3])),
     ),
-    ("version_withheld", lambda run: run.add_withheld_model(primal=1.3)),
-    ("version_withheld", lambda run: run.add_withheld_model(primal=None)),
-    ("round_sequence", lambda run: run.add_withheld_model(primal=1.4, next_version=6)),
+    ("version_unpublished", lambda run: run.add_unpublished_model(primal=1.3)),
+    ("version_unpublished", lambda run: run.add_unpublished_model(primal=None)),
+    ("round_sequence", lambda run: run.add_unpublished_model(primal=1.4, next_version=6)),
     ("version_changed", lambda run: run.add_read(20, "2", run.versions[2] | {"manifest": "other"})),
     ("version_changed", lambda run: run.add_read(7, "2", run.versions[2] | {"gap": 1.0})),
     ("certificate_lost", lambda run: run.add_read(13, "3", run.versions[3] | UNEVALUATED)),
@@ -202,8 +205,10 @@ ALTERATIONS = [
 PERMITTED_VARIATIONS = {
     "unchanged": lambda run: None,
     "slow_read_of_old_version": lambda run: run.add_read(4, "latest", run.versions[1], seconds=9),
-    "diverged_model": lambda run: run.add_withheld_model(primal=1.4),
-    "unevaluated_model": lambda run: run.add_withheld_model(primal=None, unevaluated_block_count=1),
+    "diverged_model": lambda run: run.add_unpublished_model(primal=1.4),
+    "unevaluated_model": lambda run: run.add_unpublished_model(
+        primal=None, unevaluated_block_count=1
+    ),
     "refused_read": lambda run: run.add_read(13, "latest", None, 503),
     "collected_old_version": lambda run: run.add_download(13, 1, WEIGHTS[1], 410),
     "gap_arrives_later": lambda run: run.add_read(5.9, "latest", run.versions[2] | UNEVALUATED),

@@ -50,7 +50,7 @@ def test_leader_paused_at_each_step_is_fenced(open_proxied_scenario):
             messages.SHARD_STEP,
             messages.BLOB_WRITE,
             messages.ROOT_SWAP,
-            messages.MARK_UPDATE,
+            messages.WITNESS_RECORD_UPDATE,
         ):
             leader = scenario.get_leader()
             rule = Rule([leader], cluster.list_nodes(), pattern)

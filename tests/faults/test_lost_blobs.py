@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from dualgap import Client, LocalCluster
-from dualgap.client import imports
+from dualgap.client.datasets import imports
 from dualgap.protocol.records import BlockList
 from dualgap.storage.disk import FileDisk
 from dualgap.storage.pack_format import scan_pack

@@ -1,6 +1,6 @@
 """etcd members and witnesses that return with an old or empty disk."""
 
-from tests.faults.messages import MARK_UPDATE
+from tests.faults.messages import WITNESS_RECORD_UPDATE
 
 
 def test_old_disks_cannot_roll_back_reads(open_proxied_scenario, tmp_path):
@@ -8,7 +8,7 @@ def test_old_disks_cannot_roll_back_reads(open_proxied_scenario, tmp_path):
     with open_proxied_scenario() as scenario, scenario.run_endless_job():
         cluster = scenario.cluster
         restored, lagging, current = cluster.list_nodes("metadata")
-        witness = cluster.wait_for_message(MARK_UPDATE)
+        witness = cluster.wait_for_message(WITNESS_RECORD_UPDATE)
         old_disks = {key: cluster.copy_disk(key, tmp_path / key) for key in (restored, witness)}
         cluster.kill_nodes([lagging])
         scenario.wait_for_rounds(10)

@@ -133,7 +133,7 @@ def test_corrupt_replicas_are_never_served(open_proxied_scenario):
     with open_proxied_scenario() as scenario:
         cluster, version = scenario.cluster, scenario.certify_model()["version"]
         with scenario.run_endless_job():
-            server = cluster.wait_for_message(messages.MARK_UPDATE)
+            server = cluster.wait_for_message(messages.WITNESS_RECORD_UPDATE)
             for node_id, name in (server, "blobs"), (server, "marks"), ("worker-0", "cache"):
                 injection.corrupt_files(cluster.data_directories[node_id] / name)
             require_success(scenario.client.audit_version(scenario.model, version))

@@ -6,21 +6,23 @@ import re
 import pytest
 
 from tests.faults.client import require_success, wait_until
-from tests.faults.messages import MARK_UPDATE
+from tests.faults.messages import WITNESS_RECORD_UPDATE
 from tests.faults.proxy import Rule
 
 WITNESS_COUNT = 3
 
 
 def find_witnesses(scenario):
-    """Return the servers that receive the mark, which a status with three replicas sends."""
+    """Return the servers that receive the witness record, which a status with three replicas
+    sends.
+    """
     cluster = scenario.cluster
 
     def observe_witnesses():
         scenario.wait_for_repair()
         with contextlib.ExitStack() as stack:
             rules = {
-                server: Rule(cluster.urls, [server], MARK_UPDATE, is_blocking=False)
+                server: Rule(cluster.urls, [server], WITNESS_RECORD_UPDATE, is_blocking=False)
                 for server in cluster.list_nodes("server")
             }
             for rule in rules.values():

@@ -19,7 +19,7 @@ JOB_OPTIONS = (
 
 
 def get_last_version(job: Record) -> int:
-    """If all later models were withheld, that is the first one, which may have no gap."""
+    """If all later models were not published, that is the first one, which may have no gap."""
     versions = list_committed_versions(job)
     evaluated_numbers = [version["version"] for version in versions if version["gap"] is not None]
     assert job["version"] == max(evaluated_numbers, default=None), job

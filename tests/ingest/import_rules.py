@@ -257,7 +257,7 @@ def _find_positions(stored, before, command, listing, after):
     removed = {index: other for index, other in enumerate(before) if other.rows not in kept_rows}
     locations = {key for key, rows in listing.items() if is_prefix(rows, stored.rows)}
     paths = {path for _, path in locations}
-    grown = [index for index, other in removed.items() if are_versions(other.rows, stored.rows)]
+    extended = [index for index, other in removed.items() if are_versions(other.rows, stored.rows)]
     corrected = [
         index
         for index, other in removed.items()
@@ -265,7 +265,7 @@ def _find_positions(stored, before, command, listing, after):
     ]
     is_only_extension = any(
         [item for item in after if is_prefix(before[index].rows, item.rows)] == [stored]
-        for index in grown
+        for index in extended
     )
     is_certain = is_only_extension or any(
         command.overwrite
@@ -273,7 +273,7 @@ def _find_positions(stored, before, command, listing, after):
         and {listing.get(key) for key in other.owned_locations} == {stored.rows}
         for other in removed.values()
     )
-    return grown + corrected + [len(before)] * (bool(grown + corrected) and not is_certain)
+    return extended + corrected + [len(before)] * (bool(extended + corrected) and not is_certain)
 
 
 def _has_ascending_choice(choices):

@@ -4,14 +4,14 @@ import asyncio
 
 import numpy as np
 
-from dualgap.data.rows import Rows
-from dualgap.data.specification import FeatureSpecification
-from dualgap.data.summary import merge_summaries
 from dualgap.errors import MissingBlobError
 from dualgap.ingest.copies import find_copies
+from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
 from dualgap.ingest.segments import encode_segments
-from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
 from dualgap.protocol.records import BlockList, Partition
+from dualgap.rows.sparse_rows import Rows
+from dualgap.rows.summary import merge_summaries
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.records import encode_record
 

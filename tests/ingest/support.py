@@ -10,11 +10,11 @@ import pytest
 from msgspec import structs
 
 from dualgap import Client, LocalCluster
-from dualgap.client.connection import Connection
+from dualgap.client.session.connection import Connection
 from dualgap.cluster.ports import PortReservations
 from dualgap.cluster.settings import format_sqlite_endpoint
-from dualgap.data.blocks import decode_blocks
 from dualgap.protocol.records import BlockList
+from dualgap.rows.blocks import decode_blocks
 from tests.helpers import DUALGAP_COMMAND, wait_until
 
 NODE_IDS = "a", "b", "c"

@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from dualgap.client.connection import Connection
+from dualgap.client.session.connection import Connection
 from dualgap.errors import ConflictError
 from dualgap.protocol.api import AddPartitions
 from tests.client.interception import run_before
@@ -89,12 +89,12 @@ def test_replacement_keeps_a_file_that_is_newer_than_its_listing(disks, on_worke
     "options", [{"replace": False, "overwrite": True}, {"missing": "delete"}], ids=str
 )
 def test_delayed_import_does_not_undo_the_growth_of_a_file(disks, options):
-    def import_grown_file():
+    def import_extended_file():
         write_lines(disks / "a/logs/log", 900)
         disks.import_files(replace=False)
 
     write_lines(disks / "a/logs/log", 600)
-    with run_before(AddPartitions, import_grown_file):
+    with run_before(AddPartitions, import_extended_file):
         assert disks.import_files(**options) == [900]
 
 

@@ -223,7 +223,7 @@ MIRROR_HISTORIES = {
         {"a/log": 600, "b/log": 600},
         {"a/log.1": 900, "b/log.1": 900, "a/log": 600},
     ],
-    "partly_grown_copy": [
+    "partly_extended_copy": [
         {"a/log": 600, "b/log": 600},
         {"a/log.1": 900, "b/log.1": 900, "b/log": 700},
     ],
@@ -313,7 +313,7 @@ def test_copies_of_a_table_count_once(disks):
     assert disks.import_files() == [900]
 
 
-def test_grown_file_keeps_its_sampling_rate(shared_client, tmp_path, unique_name):
+def test_extended_file_keeps_its_sampling_rate(shared_client, tmp_path, unique_name):
     path = write_lines(tmp_path / "log", 600)
     shared_client.import_files(unique_name, path, negative_sampling_rate=0.5)
     with pytest.raises(ConflictError, match="negative_sampling_rate"):

@@ -21,7 +21,7 @@ SCENARIOS = {
         FIRST_STEP,
         Step({"a/hour=8": CORRECTED} | LATER_FILES, [CORRECTED, A, B], "--replace --overwrite"),
     ],
-    "grown_file": [FIRST_STEP, Step({"a/hour=8.gz": format_log(900)}, [format_log(900), A, B])],
+    "extended_file": [FIRST_STEP, Step({"a/hour=8.gz": format_log(900)}, [format_log(900), A, B])],
     "late_file": [
         Step(LATER_FILES, [A, B]),
         Step(FIRST_STEP.files, [A, B, LOG]),

@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from dualgap.data.specification import FeatureSpecification, TargetColumns
 from dualgap.ingest import segments
-from dualgap.legacy import row_identities
+from dualgap.migrations import row_identities
 from dualgap.protocol.duplicates import find_overlap
+from dualgap.schema.specification import FeatureSpecification, TargetColumns
 from tests.ingest.memory_partitions import SPECIFICATION, MemoryPartitions
 
 LOG = list(range(900))

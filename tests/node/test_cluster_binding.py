@@ -10,8 +10,8 @@ from dualgap.consensus.root_record import RootRecord
 from dualgap.consensus.witness import WitnessService
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.cluster_binding import CLUSTER_FILE, STORE_FILE_PREFIX
-from dualgap.node.retries import retry_unavailable
 from dualgap.protocol import api
+from dualgap.runtime.retries import retry_unavailable
 from dualgap.storage.blob_owner import (
     OWNER_FILE_PREFIX,
     derive_owner_ids,
@@ -51,7 +51,7 @@ def delete_store_file(server):
 @pytest.mark.parametrize("damage_disk", [None, delete_store_file, corrupt_cluster_file])
 def test_witness_does_not_fork_its_cluster_into_an_empty_store(damage_disk):
     """Empty servers with its peers' ids would catch up from it. On its return, it would impose
-    the mark of that fork on its own cluster.
+    the witness record of that fork on its own cluster.
     """
     simulation = Simulation(Scenario(0, activities=()))
     cluster = simulation.cluster
@@ -101,10 +101,12 @@ def delete_id_files(server):
     server.disks[1].delete_file(CLUSTER_FILE)
 
 
-@pytest.mark.parametrize(("replica_count", "has_marks"), [(1, True), (1, False), (3, True)])
+@pytest.mark.parametrize(
+    ("replica_count", "has_witness_records"), [(1, True), (1, False), (3, True)]
+)
 @pytest.mark.parametrize("remove_id", [corrupt_cluster_file, delete_id_files])
 def test_server_without_its_id_keeps_its_blobs_in_another_cluster(
-    remove_id, replica_count, has_marks
+    remove_id, replica_count, has_witness_records
 ):
     """The job needs every blob, after the servers have returned to their own cluster."""
     scenario = Scenario(
@@ -119,9 +121,10 @@ def test_server_without_its_id_keeps_its_blobs_in_another_cluster(
             remove_id(server)
         await use_foreign_store(cluster, "other-", servers, 10.0)
 
-    # A mark also refuses other stores, but the SQLite clusters of earlier releases have none.
-    ignore_marks = mock.patch.object(WitnessService, "verify_history")
-    with contextlib.nullcontext() if has_marks else ignore_marks:
+    # A witness record also refuses other stores, but the SQLite clusters of earlier releases have
+    # none.
+    ignore_witness_records = mock.patch.object(WitnessService, "verify_history")
+    with contextlib.nullcontext() if has_witness_records else ignore_witness_records:
         simulation.run_scenario(visit_other_cluster)
     assert simulation.count_events()["jobs_certified"] == 1
 
@@ -129,13 +132,13 @@ def test_server_without_its_id_keeps_its_blobs_in_another_cluster(
 def test_server_stores_no_blob_before_its_cluster_id():
     """After a restart it would have blobs without an id, and could be refused."""
     simulation = Simulation(Scenario(0, server_count=4, target_gap=0.01))
-    blob_disk, mark_disk = simulation.cluster.machines["server-3"].disks
-    mark_disk.rejects_writes = True
+    blob_disk, witness_record_disk = simulation.cluster.machines["server-3"].disks
+    witness_record_disk.rejects_writes = True
 
     async def repair_disk():
         await wait_until(lambda: simulation.history.rounds.models)
         assert derive_owner_ids(blob_disk) is None
-        mark_disk.rejects_writes = False
+        witness_record_disk.rejects_writes = False
 
     simulation.run_scenario(repair_disk)
     assert derive_owner_ids(blob_disk) is not None

@@ -11,7 +11,7 @@ from dualgap.consensus.sqlite_store import SqliteStore
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding
 from dualgap.protocol import api
-from tests.node.cluster_operator import Operator
+from tests.consensus.cluster_operator import Operator
 from tests.simulation.metadata import MetadataClient
 
 

@@ -5,9 +5,9 @@ import contextlib
 import pytest
 
 from dualgap.errors import UnavailableError
+from tests.consensus.cluster_operator import copy_disks, restore_disks
+from tests.consensus.test_history_branches import BranchOperator
 from tests.known_issues import KnownIssueError, mark_known_issue
-from tests.node.cluster_operator import copy_disks, restore_disks
-from tests.node.test_history_branches import BranchOperator
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 

@@ -23,7 +23,7 @@ def run_during_job(run_experiment):
         target_gap=1e-12,
         latency_seconds=0.01,
         read_seconds=50.0,
-        constants={"concurrency.SLICE_WORK": 1},
+        constants={"runtime.concurrency.SLICE_WORK": 1},
     )
     simulation = Simulation(scenario)
 

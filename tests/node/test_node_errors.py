@@ -36,7 +36,7 @@ def run_job_with_failing_handler(monkeypatch, owner, names, node_prefixes):
     monkeypatch.setattr(messages.logger, "disabled", True)
     monkeypatch.setattr(loop, "EXPECTED_ERRORS", (*loop.EXPECTED_ERRORS, MemoryError))
     monkeypatch.setattr(History, "_check_job_result", lambda *arguments: None)
-    constants = {"protocol.planning.MIN_SHARD_FEATURES": 3}
+    constants = {"training.planning.MIN_SHARD_FEATURES": 3}
     simulation = Simulation(Scenario(0, target_gap=0.01, read_seconds=50.0, constants=constants))
     simulation.run_scenario()
     return simulation.history.states[-1].jobs[0]

@@ -2,11 +2,11 @@
 
 import pytest
 
-from dualgap.errors import ExpiredStampError
+from dualgap.errors import ExpiredWriteSequenceError
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
-from dualgap.storage.blob_messages import DeleteBlobs, ProtectedStamps
-from tests.node.test_commit_durability import (
+from dualgap.storage.blob_messages import DeleteBlobs, ProtectedWriteSequences
+from tests.coordinator.state.test_commit_durability import (
     SEGMENT,
     commit_partition,
     create_simulation,
@@ -29,27 +29,29 @@ def test_expired_import_is_refused_although_its_blobs_exist():
         await stage_partition(client, lease, servers)
         await client.send_change(api.DeleteDataset("absent"))
         states = simulation.history.states
-        await wait_until(lambda: lease.stamp not in states[-1].root.protected_stamps)
-        with pytest.raises(ExpiredStampError, match="expired before their commit"):
+        await wait_until(
+            lambda: lease.write_sequence not in states[-1].root.protected_write_sequences
+        )
+        with pytest.raises(ExpiredWriteSequenceError, match="expired before their commit"):
             await commit_partition(client, lease)
 
     run_steps(simulation, commit_after_expiry)
 
 
-def test_deletion_keeps_a_blob_with_a_protected_stamp():
+def test_deletion_keeps_a_protected_blob():
     """An import can rewrite a blob between the collector's listing and its deletion."""
     simulation, client, servers = create_simulation()
 
     async def delete_staged_blob():
         lease = await client.send_request(api.OpenImport("lease"))
         await stage_partition(client, lease, servers)
-        for stamps, deleted_count in (
-            (ProtectedStamps(lease.stamp), 0),
-            (ProtectedStamps(lease.stamp + 1, (lease.stamp,)), 0),
-            (ProtectedStamps(lease.stamp + 1), 1),
+        for write_sequences, deleted_count in (
+            (ProtectedWriteSequences(lease.write_sequence), 0),
+            (ProtectedWriteSequences(lease.write_sequence + 1, (lease.write_sequence,)), 0),
+            (ProtectedWriteSequences(lease.write_sequence + 1), 1),
         ):
             scan_id = servers[0].node._blob_service._scan_id
-            request = DeleteBlobs([SEGMENT], stamps, scan_id)
+            request = DeleteBlobs([SEGMENT], write_sequences, scan_id)
             assert await client.network.call(servers[0].address, request, 1.0) == deleted_count
 
     run_steps(simulation, delete_staged_blob)

@@ -1,11 +1,11 @@
 """Minimal records for protocol tests."""
 
-from dualgap.protocol.attempt import list_states
-from dualgap.protocol.manifest import DualGroup
-from dualgap.protocol.messages import WorkerResult
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.parameters import WorkerReport
 from dualgap.storage.blob_client import BlobRange
+from dualgap.training.attempt import list_states
+from dualgap.training.manifest import DualGroup
+from dualgap.training.messages import WorkerResult
 
 ATTEMPT_ID = (2, 5)
 BASE = "base"

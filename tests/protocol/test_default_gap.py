@@ -5,12 +5,12 @@ import numpy as np
 import pytest
 import scipy.optimize
 
-from dualgap.data.matrices import create_rows
-from dualgap.data.rows import slice_rows
-from dualgap.data.specification import FeatureSpecification
-from dualgap.data.summary import merge_summaries, summarize_rows
-from dualgap.protocol.planning import create_plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.sparse_rows import slice_rows
+from dualgap.rows.summary import merge_summaries, summarize_rows
+from dualgap.schema.specification import FeatureSpecification
+from dualgap.training.planning import create_plan
 
 SIGNS = np.resize([1.0, -1.0], 1000)
 

@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from dualgap.data.row_identity import RowIdentity
-from dualgap.data.summary import RowSummary
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol.import_decision import ImportRules, decide_import
 from dualgap.protocol.records import FilePath, Partition
+from dualgap.rows.row_identity import RowIdentity
+from dualgap.rows.summary import RowSummary
 
 
 def create_file(text):

@@ -1,8 +1,8 @@
 import pytest
 
-from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import FormatVersionError
 from dualgap.protocol.records import BlockList, Dataset, Root
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.records import FORMAT_VERSION, decode_record, encode_record
 
 

@@ -158,10 +158,10 @@ def test_history_replaces_only_archived_rounds():
     assert (job.history, [record.round for record in job.recent_rounds]) == ("blob", [4, 5])
 
 
-def test_stamp_below_horizon_is_refused():
-    transitions.validate_stamp(Root(horizon=5), 5)
+def test_write_sequence_below_gc_watermark_is_refused():
+    transitions.validate_write_sequence(Root(gc_watermark=5), 5)
     with pytest.raises(UnavailableError):
-        transitions.validate_stamp(Root(horizon=5), 4)
+        transitions.validate_write_sequence(Root(gc_watermark=5), 4)
 
 
 def test_only_recent_responses_are_retained():

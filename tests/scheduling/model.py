@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from dualgap.protocol.block_table import BlockTable
 from dualgap.scheduling.assignment import BlockAssignment
+from dualgap.training.block_table import BlockTable
 
 
 def create_table(block_counts, row_counts=25_000, first_key=0):

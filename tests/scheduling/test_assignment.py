@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from dualgap.coordinator.shard_pool import place_shards
-from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.coordinator.jobs.shard_pool import place_shards
+from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.scheduling.assignment import BlockAssignment
 from dualgap.scheduling.history import WorkerHistory
 from tests.scheduling.model import create_assignment, create_shares, create_table, load_targets

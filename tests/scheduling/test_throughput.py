@@ -56,17 +56,17 @@ def test_few_shares_change_when_all_times_vary_by_chance():
 
 
 @pytest.mark.parametrize("slow_count", [1, 4])
-def test_worker_without_a_share_gets_trials_until_it_has_recovered(slow_count):
+def test_worker_without_a_share_gets_probes_until_it_has_recovered(slow_count):
     """The worker is slow in its first slow_count attempts."""
-    throughput, idle_count, trials = record_attempts(NORMAL | {"a": 15.0}), 0, []
+    throughput, idle_count, probes = record_attempts(NORMAL | {"a": 15.0}), 0, []
     while (share := throughput.compute_shares("abcde")["a"]) < 1:
         if share:
-            trials.append(idle_count / 4)
-            throughput.record_attempt(NORMAL | {"a": 15.0} if len(trials) < slow_count else NORMAL)
+            probes.append(idle_count / 4)
+            throughput.record_attempt(NORMAL | {"a": 15.0} if len(probes) < slow_count else NORMAL)
         else:
             idle_count += 1
             throughput.record_attempt(dict.fromkeys("bcde", 3.0))
-    assert trials == [IDLE_ROUNDS * (index + 1) for index in range(slow_count)]
+    assert probes == [IDLE_ROUNDS * (index + 1) for index in range(slow_count)]
 
 
 def test_only_worker_gets_a_share_however_slow():

@@ -10,7 +10,6 @@ import itertools
 import numpy as np
 from msgspec.structs import replace
 
-from dualgap.data.model_file import decode_model
 from dualgap.errors import (
     CollectedError,
     ConflictError,
@@ -20,6 +19,7 @@ from dualgap.errors import (
     StaleRequestError,
     UnavailableError,
 )
+from dualgap.model.model_file import decode_model
 from dualgap.protocol import api, transitions
 from dualgap.protocol.transitions import count_responses
 from tests.simulation.cluster import DownloadModel

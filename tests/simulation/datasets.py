@@ -7,12 +7,12 @@ import numpy as np
 import scipy.optimize
 import scipy.special
 
-from dualgap.data.blocks import encode_block, split_into_blocks
-from dualgap.data.matrices import create_rows
-from dualgap.data.row_identity import sketch_rows
-from dualgap.data.specification import FeatureSpecification
-from dualgap.data.summary import summarize_rows
 from dualgap.protocol.records import BlockList, BlockReference, Partition
+from dualgap.rows.blocks import encode_block, split_into_blocks
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.row_identity import sketch_rows
+from dualgap.rows.summary import summarize_rows
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.records import encode_record
@@ -94,16 +94,16 @@ def compute_optimum(identities, objective):
     loss is approached through softplus functions of decreasing smoothing.
     """
     matrix, labels, row_weights = concatenate_arrays(identities)
-    shares, size = row_weights / row_weights.sum(), MAX_FEATURE_COUNT
+    fractions, size = row_weights / row_weights.sum(), MAX_FEATURE_COUNT
 
     def evaluate_point(point, smoothing):
         weights = point[:size] - point[size:-1]
         margins = matrix @ weights + point[-1]
         losses, slopes = _compute_smooth_losses(objective.loss, margins, labels, smoothing)
-        gradient = (shares * slopes) @ matrix + objective.l2 * weights
+        gradient = (fractions * slopes) @ matrix + objective.l2 * weights
         penalty = objective.l1 * point[:-1].sum() + objective.l2 / 2 * (weights @ weights)
-        parts = [objective.l1 + gradient, objective.l1 - gradient, [shares @ slopes]]
-        return shares @ losses + penalty, np.concatenate(parts)
+        parts = [objective.l1 + gradient, objective.l1 - gradient, [fractions @ slopes]]
+        return fractions @ losses + penalty, np.concatenate(parts)
 
     point = np.zeros(2 * size + 1)
     bounds = [(0, None)] * (2 * size) + [(None, None) if objective.fit_intercept else (0, 0)]

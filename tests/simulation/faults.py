@@ -6,11 +6,11 @@ import dataclasses
 import logging
 from collections import Counter
 
-from dualgap.concurrency import gather_results
 from dualgap.consensus.root_record import RootRecord
 from dualgap.consensus.stored_record import ROOT_KEY
 from dualgap.errors import DualgapError
 from dualgap.protocol.api import DeclareServerLost, DrainNode
+from dualgap.runtime.concurrency import gather_results
 from dualgap.storage.records import decode_record
 from tests.simulation import identity_faults
 from tests.simulation.client import CLIENT_ADDRESS
@@ -86,14 +86,14 @@ class FaultInjector:
     def _select_damaged_server(self, machine):
         """Return a server that may lose data: the design tolerates one until repair completes.
 
-        Repair does not reveal when a corrupt file or a lost mark has stopped mattering, so a
-        scenario with corruption, rollbacks or duplicates always damages the same server.
+        Repair does not reveal when a corrupt file or a lost witness record has stopped mattering,
+        so a scenario with corruption, rollbacks or duplicates always damages the same server.
         """
         machine, scenario = self._select_role(machine, "server"), self._cluster.scenario
         state, replicas = self._history.states[-1], self._history.replicas
         if self._damaged_server is None or (
             not any(map(scenario.has_fault, ("corruption", "rollback", "duplicate_node")))
-            and replicas.is_repair_complete(machine, state.references, state.root.horizon)
+            and replicas.is_repair_complete(machine, state.references, state.root.gc_watermark)
         ):
             self._damaged_server = machine
         logger.info("server_damaged machine=%s", self._damaged_server.address)
@@ -325,7 +325,7 @@ class FaultInjector:
             disk.free_byte_count, disk.rejects_writes = DEFAULT_FREE_BYTE_COUNT, False
 
     async def _inject_rollback(self, fault, machine):
-        """Roll the metadata store back, at times together with the loss of one mark."""
+        """Roll the metadata store back, at times together with the loss of one witness record."""
         self._cluster.metadata.discard_revisions(self._random.choice([1, 2, 4, 10, 1000]))
         if self._cluster.scenario.replica_count > 1 and self._random.random() < 0.3:
             await self._inject_empty_disk(fault, machine)

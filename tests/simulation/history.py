@@ -112,10 +112,10 @@ class History:
         previous, root = self.states[-1], state.root
         require_property(
             root.sequence == len(self.states)
-            and root.horizon >= previous.root.horizon
+            and root.gc_watermark >= previous.root.gc_watermark
             and root.epoch >= previous.root.epoch + (root.leader != previous.root.leader),
             "history",
-            f"sequence {root.sequence} has epoch={root.epoch} and horizon={root.horizon}",
+            f"sequence {root.sequence} has epoch={root.epoch} and gc_watermark={root.gc_watermark}",
         )
         self.states.append(state)
         self.candidates = {}

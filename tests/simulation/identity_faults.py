@@ -7,13 +7,13 @@ import asyncio
 import math
 
 from dualgap.node.cluster_binding import CLUSTER_FILE, STORE_FILE_PREFIX
-from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import DrainNode
+from dualgap.runtime.retries import retry_unavailable
 from tests.simulation.cluster import Machine
 from tests.simulation.metadata import MetadataServer
 from tests.simulation.network import MemoryNetwork
 
-# Enough for the other cluster's horizon to pass the stamps of the first imports.
+# Enough for the other cluster's GC watermark to pass the write sequences of the first imports.
 FOREIGN_COMMIT_COUNT = 6
 
 

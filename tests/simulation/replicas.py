@@ -69,13 +69,15 @@ class ReplicaIndex:
         """Keep the content before the fault, and the file itself for its later appends."""
         self.damaged_files += [File(file.content), file]
 
-    def is_repair_complete(self, machine, references, horizon):
+    def is_repair_complete(self, machine, references, gc_watermark):
         """Tell whether every damaged blob that is or may become referenced can lose machine."""
         digests = set(references)
         for server in self._servers:
             if (entries := get_index_entries(server)) is None:
                 return False
-            digests.update(digest for digest, entry in entries.items() if entry.stamp >= horizon)
+            digests.update(
+                digest for digest, entry in entries.items() if entry.write_sequence >= gc_watermark
+            )
         counts = self.count_copies(filter(self._was_damaged, digests), excluded=machine)
         return all(count >= self._majority_count for count in counts.values())
 

@@ -8,9 +8,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from dualgap.node.duals import DualIndex
-from dualgap.protocol.manifest import Manifest, Plan, create_weight_index, enumerate_blocks
-from dualgap.protocol.messages import RunAttempt, WorkerResult
+from dualgap.checkpoints.duals import DualIndex
 from dualgap.protocol.records import BlockList
 from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
 from dualgap.solver.certificate.bounds import Bounds
@@ -22,6 +20,8 @@ from dualgap.solver.shard.state import continue_shard_state, create_shard_state,
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import create_solver_state
 from dualgap.storage.weights import WeightIndex, decode_weight_part
+from dualgap.training.manifest import Manifest, Plan, create_weight_index, enumerate_blocks
+from dualgap.training.messages import RunAttempt, WorkerResult
 from tests.simulation.datasets import compute_objective, compute_optimum, create_original_rows
 from tests.simulation.violations import require_property
 

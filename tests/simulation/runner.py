@@ -7,8 +7,8 @@ import warnings
 from collections import Counter
 from unittest import mock
 
-from dualgap.concurrency import gather_results
 from dualgap.protocol import api
+from dualgap.runtime.concurrency import gather_results
 from tests.simulation.client import CheckedClient
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import FaultInjector

@@ -22,9 +22,9 @@ REPLICATED_FAULT_KINDS = (
 SINGLE_REPLICA_FAULT_KINDS = ("rollback", "rollback", "read_only_disk", "unmounted_disk")
 ROUND_REQUESTS = (
     *("LoadBlocks", "RunAttempt", "PullModel", "PushUpdate", "PutBlob", "SumUpdates"),
-    *("ApplyStep", "SwapRoot", "RaiseMark"),
+    *("ApplyStep", "SwapRoot", "StoreWitnessRecord"),
 )
-COMMIT_REQUESTS = ("PutBlob", "SwapRoot", "RaiseMark")
+COMMIT_REQUESTS = ("PutBlob", "SwapRoot", "StoreWitnessRecord")
 OTHER_REQUESTS = (
     *("ReadRoot", "ReadExtents", "ListBlobs", "DeleteBlobs", "ReplicateBlobs", "AddPartitions"),
     *("ForwardedRequest", "Heartbeat", "RelayPutBlob", "PullParts"),
@@ -35,13 +35,13 @@ FAULT_SECONDS = (0.05, 0.3, 1.0, 3.0) * 4 + (0.3, 12.0)
 # Safety must hold for any value of these constants. Small values make a few seconds and a hundred
 # rows reach garbage collection, compaction, several shards, snapshots and archiving.
 CONSTANT_CHOICES = {
-    "coordinator.garbage_collector.GRACE_SECONDS": (0.0, 0.0, 1.0),
-    "coordinator.garbage_collector.SCAN_SECONDS": (0.1,),
-    "coordinator.garbage_collector.MAX_SCAN_SECONDS": (0.3, 0.6, 1.5),
+    "coordinator.maintenance.garbage_collector.GRACE_SECONDS": (0.0, 0.0, 1.0),
+    "coordinator.maintenance.garbage_collector.SCAN_SECONDS": (0.1,),
+    "coordinator.maintenance.garbage_collector.MAX_SCAN_SECONDS": (0.3, 0.6, 1.5),
     "coordinator.operations.MAX_RECENT_ROUNDS": (2, 64),
-    "coordinator.root_writer.IMPORT_LEASE_SECONDS": (0.5, 60.0),
-    "node.duals.MIN_CHUNK_ROWS": (1, 65_536),
-    "protocol.planning.MIN_SHARD_FEATURES": (4, 6, 4096, 4096),
+    "coordinator.state.root_writer.IMPORT_LEASE_SECONDS": (0.5, 60.0),
+    "checkpoints.duals.MIN_CHUNK_ROWS": (1, 65_536),
+    "training.planning.MIN_SHARD_FEATURES": (4, 6, 4096, 4096),
     "protocol.transitions.RETAINED_RECENT_VERSIONS": (1, 3),
     "protocol.transitions.RETAINED_CERTIFIED_VERSIONS": (1, 5),
     "protocol.transitions.RETAINED_RESPONSE_BYTES": (0, 7000),
@@ -54,9 +54,9 @@ CONSTANT_CHOICES = {
     "worker.job.MAX_CHAIN_LENGTH": (2, 12),
 }
 EAGER_COLLECTION = {
-    "coordinator.garbage_collector.GRACE_SECONDS": 0.0,
-    "coordinator.garbage_collector.MAX_SCAN_SECONDS": 0.3,
-    "coordinator.root_writer.IMPORT_LEASE_SECONDS": 0.5,
+    "coordinator.maintenance.garbage_collector.GRACE_SECONDS": 0.0,
+    "coordinator.maintenance.garbage_collector.MAX_SCAN_SECONDS": 0.3,
+    "coordinator.state.root_writer.IMPORT_LEASE_SECONDS": 0.5,
 }
 
 

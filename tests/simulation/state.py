@@ -4,9 +4,9 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from dualgap.protocol.manifest import Manifest, Plan
 from dualgap.protocol.records import BlockList, Dataset, JobArchive, Root, RoundHistory
 from dualgap.storage.weights import WeightIndex
+from dualgap.training.manifest import Manifest, Plan
 
 
 def get_submitted_options(job):

@@ -3,14 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from dualgap.coordinator import cold_restart, job_runner
-from dualgap.coordinator.cold_restart import restart_job_cold
+from dualgap.coordinator.jobs import cold_restart, job_runner
+from dualgap.coordinator.jobs.cold_restart import restart_job_cold
 from dualgap.protocol import api
-from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Job, JobOptions
 from dualgap.solver.controller import rules
 from dualgap.solver.controller.safeguard import FAILURE_TIMEOUT, StalledJobError, observe_progress
 from dualgap.solver.problem import Problem
+from dualgap.training.manifest import Plan
 from tests.simulation import history as history_module
 from tests.simulation import round_checks
 from tests.simulation.history import STALL_REASON

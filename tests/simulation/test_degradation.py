@@ -11,7 +11,7 @@ from tests.simulation.replicas import get_index_entries
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
-THREE_SHARDS = {"protocol.planning.MIN_SHARD_FEATURES": 4}
+THREE_SHARDS = {"training.planning.MIN_SHARD_FEATURES": 4}
 # Prefixes of the sender's and the receiver's address.
 BROKEN_LINKS = [
     ("leader", "worker"),
@@ -75,7 +75,7 @@ def test_deletion_frees_every_unreferenced_blob_on_full_servers():
             server.disks[0].free_byte_count = byte_count
 
     def is_collected():
-        """The commit of a horizon leaves the previous root behind, until the next change."""
+        """The commit of a GC watermark leaves the previous root behind, until the next change."""
         expected = {
             *history.states[-1].references,
             *(state.digest for state in history.states[-3:]),

@@ -2,22 +2,22 @@
 
 import pytest
 
-from dualgap.concurrency import get_loop_time
-from dualgap.node import dataset_evaluation
+from dualgap.operations import dataset_evaluation
 from dualgap.protocol import api
+from dualgap.runtime.concurrency import get_loop_time
 from dualgap.storage.blob_client import BlobClient
-from tests.node.test_failing_workers import run_job
+from tests.coordinator.jobs.test_failing_workers import run_job
 from tests.simulation.runner import Simulation
 from tests.simulation.scenario import Scenario
 from tests.simulation.test_reassignment import drop_incoming_messages, drop_messages_to_servers
 
 
-@pytest.mark.parametrize("has_one_share", [False, True])
+@pytest.mark.parametrize("has_one_split", [False, True])
 @pytest.mark.parametrize("apply_fault", [drop_incoming_messages, drop_messages_to_servers])
-def test_shares_move_within_two_deadlines(monkeypatch, apply_fault, has_one_share):
-    if not has_one_share:
+def test_shares_move_within_two_deadlines(monkeypatch, apply_fault, has_one_split):
+    if not has_one_split:
         monkeypatch.setattr(dataset_evaluation, "SCAN_BATCH_SIZE", 1)
-        monkeypatch.setattr(dataset_evaluation, "MIN_SHARE_SIZE_PER_FEATURE", 0)
+        monkeypatch.setattr(dataset_evaluation, "MIN_SPLIT_SIZE_PER_FEATURE", 0)
     simulation = Simulation(
         Scenario(0, worker_count=10, activities=(), initial_partitions=("large",))
     )

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from dualgap.coordinator.job_runner import JobRunner
+from dualgap.coordinator.jobs.job_runner import JobRunner
 from dualgap.protocol import api
-from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.records import JobOptions
+from dualgap.training.attempt import Attempt
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 

@@ -7,8 +7,8 @@ import pytest
 from msgspec import msgpack
 
 from dualgap.protocol.api import CancelJob
-from dualgap.protocol.manifest import Manifest
-from dualgap.protocol.messages import LoadBlocks
+from dualgap.training.manifest import Manifest
+from dualgap.training.messages import LoadBlocks
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario

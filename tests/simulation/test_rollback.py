@@ -38,14 +38,14 @@ def test_vote_of_a_witness_that_then_lost_its_disk_does_not_count(seed):
         follower = next(address for address in client.addresses if address != leader)
         delays = {}
 
-        def delay_marks(value):
-            cluster.metadata.root_observers.remove(delay_marks)
-            delays[leader, "server-1", "RaiseMark"] = 0.5
-            delays[leader, "server-2", "RaiseMark"] = LOST
-            delays[follower, "server-1", "RaiseMark"] = LOST
+        def delay_witness_records(value):
+            cluster.metadata.root_observers.remove(delay_witness_records)
+            delays[leader, "server-1", "StoreWitnessRecord"] = 0.5
+            delays[leader, "server-2", "StoreWitnessRecord"] = LOST
+            delays[follower, "server-1", "StoreWitnessRecord"] = LOST
 
         cluster.bus.rules.append(lambda *message: delays.get(message, 0.0))
-        cluster.metadata.root_observers.append(delay_marks)
+        cluster.metadata.root_observers.append(delay_witness_records)
         cluster.metadata.compact_revisions()
         deletion = asyncio.create_task(client.send_change(api.DeleteDataset("window")))
         await asyncio.sleep(0.2)
@@ -86,16 +86,16 @@ def test_job_waits_for_servers_whose_registrations_were_lost(seed):
     async def inject_faults():
         await wait_until(lambda: simulation.history.rounds.models)
         record = decode_record(cluster.metadata.read_value(ROOT_KEY), RootRecord)
-        servers_without_mark = [
+        servers_without_witness_record = [
             machine
             for machine in cluster.list_machines("server")
             if all(machine.node_id != witness.node_id for witness in record.all_witnesses)
         ]
-        for machine in servers_without_mark:
+        for machine in servers_without_witness_record:
             machine.begin_outage(loses_power=False)
         cluster.metadata.discard_revisions(1000)
         await asyncio.sleep(10.0)
-        for machine in servers_without_mark:
+        for machine in servers_without_witness_record:
             machine.end_outage()
 
     simulation.run_scenario(inject_faults)

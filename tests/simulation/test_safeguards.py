@@ -12,27 +12,27 @@ from msgspec.structs import replace
 from dualgap.consensus import witness
 from dualgap.consensus.witness import WitnessService
 from dualgap.consensus.witness_client import WitnessClient
-from dualgap.coordinator import garbage_collector, leader, references, root_writer
+from dualgap.coordinator import leader
 from dualgap.coordinator.leader import Leader
-from dualgap.coordinator.reads import StateReader
+from dualgap.coordinator.maintenance import garbage_collector
+from dualgap.coordinator.state import references, root_writer
+from dualgap.coordinator.state.reads import StateReader
 from dualgap.node import cluster_binding, leader_link
-from dualgap.protocol import api, evaluation, transitions
-from dualgap.protocol.attempt import Attempt
+from dualgap.protocol import api, transitions
 from dualgap.server import shard_host
 from dualgap.server.shard_host import ShardHost
 from dualgap.server.staged_updates import StagedUpdates
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.pack_store import PackStore
 from dualgap.storage.placement import ServerSet
+from dualgap.training import evaluation
+from dualgap.training.attempt import Attempt
 from dualgap.worker import job as worker_job
 from dualgap.worker.row_store import RowStore
 from tests.consensus import test_root_register
-from tests.node import (
-    test_cluster_binding,
-    test_commit_durability,
-    test_redundant_safeguards,
-)
-from tests.node import test_replication_status as status_tests
+from tests.coordinator.maintenance import test_replication_status as status_tests
+from tests.coordinator.state import test_commit_durability
+from tests.node import test_cluster_binding, test_redundant_safeguards
 from tests.simulation import test_double_faults
 from tests.simulation.metadata import MetadataClient
 from tests.simulation.runner import Simulation, wait_until
@@ -145,11 +145,11 @@ def change_continued_weights(monkeypatch):
     monkeypatch.setattr(shard_host, "continue_shard_state", continue_shard_state)
 
 
-def skip_high_water_mark(monkeypatch):
-    async def raise_marks(client, record):
+def skip_witness_record(monkeypatch):
+    async def store_witness_records(client, record):
         return record
 
-    monkeypatch.setattr(WitnessClient, "raise_marks", raise_marks)
+    monkeypatch.setattr(WitnessClient, "store_witness_records", store_witness_records)
 
 
 def report_gap_from_partial_sum(monkeypatch):
@@ -176,30 +176,33 @@ def collect_referenced_blob(monkeypatch):
 
 
 def delete_rewritten_blob(monkeypatch):
-    """A server applies a delayed deletion without comparing stamps."""
-    replace_protected_stamps(monkeypatch, horizon=2**62, leased_stamps=())
+    """A server applies a delayed deletion without comparing write sequences."""
+    replace_protected_write_sequences(monkeypatch, gc_watermark=2**62, leased_write_sequences=())
 
 
 def delete_recent_blob(monkeypatch):
-    replace_protected_stamps(monkeypatch, horizon=2**62)
+    replace_protected_write_sequences(monkeypatch, gc_watermark=2**62)
 
 
 def delete_leased_blob(monkeypatch):
-    replace_protected_stamps(monkeypatch, leased_stamps=())
+    replace_protected_write_sequences(monkeypatch, leased_write_sequences=())
 
 
-def replace_protected_stamps(monkeypatch, **fields):
+def replace_protected_write_sequences(monkeypatch, **fields):
     original = BlobService._delete_blobs
 
     def delete_blobs(service, request):
-        stamps = replace(request.protected_stamps, **fields)
-        return original(service, replace(request, protected_stamps=stamps, listed_stamps={}))
+        write_sequences = replace(request.protected_write_sequences, **fields)
+        return original(
+            service,
+            replace(request, protected_write_sequences=write_sequences, listed_write_sequences={}),
+        )
 
     monkeypatch.setattr(BlobService, "_delete_blobs", delete_blobs)
 
 
 def commit_expired_import(monkeypatch):
-    monkeypatch.setattr(root_writer, "validate_stamp", lambda root, stamp: None)
+    monkeypatch.setattr(root_writer, "validate_write_sequence", lambda root, write_sequence: None)
 
 
 def commit_collected_import(monkeypatch):
@@ -357,7 +360,7 @@ MUTATIONS = [
     (serve_read_from_deposed_leader, ["pause", "partition"], ["linearizability"]),
     (change_starting_weights, ["kill"], ["model"]),
     (change_continued_weights, ["kill"], ["model"]),
-    (skip_high_water_mark, ["rollback"], ["linearizability", "history"]),
+    (skip_witness_record, ["rollback"], ["linearizability", "history"]),
     (report_gap_from_partial_sum, ["kill", "pause"], ["gap"]),
     (collect_referenced_blob, ["pause"], ["durability"]),
     (delete_rewritten_blob, ["late_message"], ["durability"]),
@@ -377,8 +380,8 @@ SCRIPTED_MUTATIONS = {
     skip_durability_check: (
         test_commit_durability.test_commit_copies_new_blobs_from_draining_servers
     ),
-    delete_recent_blob: test_redundant_safeguards.test_deletion_keeps_a_blob_with_a_protected_stamp,
-    delete_leased_blob: test_redundant_safeguards.test_deletion_keeps_a_blob_with_a_protected_stamp,
+    delete_recent_blob: test_redundant_safeguards.test_deletion_keeps_a_protected_blob,
+    delete_leased_blob: test_redundant_safeguards.test_deletion_keeps_a_protected_blob,
     admit_duplicate_node: partial(
         test_redundant_safeguards.test_duplicate_of_a_running_node_exits_without_registering,
         "worker-0",
@@ -400,7 +403,7 @@ SCRIPTED_MUTATIONS = {
         test_cluster_binding.test_server_without_its_id_keeps_its_blobs_in_another_cluster,
         test_cluster_binding.delete_id_files,
         1,
-        has_marks=False,
+        has_witness_records=False,
     ),
     store_blobs_before_cluster_id: (
         test_cluster_binding.test_server_stores_no_blob_before_its_cluster_id

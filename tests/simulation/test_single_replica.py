@@ -9,19 +9,31 @@ from tests.simulation.scenario import generate_scenario, remove_replicas
 from tests.simulation.violations import Violation
 
 
-async def skip_marks(register, record):
-    register._newest_marked = record
-    return record if record.witnesses else await RAISE_MARKS(register, record)
+async def skip_witness_records(register, record):
+    register._newest_acknowledged = record
+    return record if record.witnesses else await STORE_WITNESS_RECORDS(register, record)
 
 
-RAISE_MARKS = RootRegister._raise_marks
+STORE_WITNESS_RECORDS = RootRegister._store_witness_records
 
 
 @pytest.mark.parametrize(
     ("fault_kind", "owner", "name", "replacement", "expected_checks"),
     [
-        ("unmounted_disk", RootRecord, "is_mark_outdated", lambda *_: False, {"durability"}),
-        ("rollback", RootRegister, "_raise_marks", skip_marks, {"history", "linearizability"}),
+        (
+            "unmounted_disk",
+            RootRecord,
+            "is_witness_record_outdated",
+            lambda *_: False,
+            {"durability"},
+        ),
+        (
+            "rollback",
+            RootRegister,
+            "_store_witness_records",
+            skip_witness_records,
+            {"history", "linearizability"},
+        ),
     ],
 )
 def test_broken_rule_is_caught(monkeypatch, fault_kind, owner, name, replacement, expected_checks):

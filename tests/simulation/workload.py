@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import itertools
 
-from dualgap.concurrency import gather_results
-from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions, Version
+from dualgap.runtime.concurrency import gather_results
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
 from tests.simulation.client import CALL_TIMEOUT, RETRY_SECONDS
 from tests.simulation.datasets import SMALL_IDENTITIES, encode_partition
@@ -91,13 +91,16 @@ class Workload:
         while True:
             lease_id = f"lease-{next(self._counter)}"
             lease = await client.send_request(api.OpenImport(lease_id))
-            blobs.server_set, stamp = lease.server_set, lease.stamp
-            request = api.AddPartitions(dataset, FeatureSpecification(), partitions, stamp)
+            blobs.server_set, write_sequence = lease.server_set, lease.write_sequence
+            request = api.AddPartitions(dataset, FeatureSpecification(), partitions, write_sequence)
             try:
                 write_segment = self._random.choice([blobs.put_blob, blobs.relay_blob])
                 await gather_results(
-                    [write_segment(item.segment, stamp, CALL_TIMEOUT) for item in encoded]
-                    + [blobs.put_record(item.block_list, stamp, CALL_TIMEOUT) for item in encoded]
+                    [write_segment(item.segment, write_sequence, CALL_TIMEOUT) for item in encoded]
+                    + [
+                        blobs.put_record(item.block_list, write_sequence, CALL_TIMEOUT)
+                        for item in encoded
+                    ]
                 )
                 await client.send_change(request, is_repeated=False)
                 return

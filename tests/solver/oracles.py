@@ -6,7 +6,7 @@ import math
 import numpy as np
 from scipy import optimize, sparse, special
 
-from dualgap.data.normalization import merge_entries
+from dualgap.rows.normalization import merge_entries
 from dualgap.solver.dense.block import decode_sums
 
 
@@ -32,12 +32,12 @@ class Reference:
         margins = (
             self.matrix.astype(extended) @ coefficients + (intercept - center) + self.base_margins
         )
-        shares = self.rows.weights.astype(extended) / self.rows.weights.sum(dtype=extended)
+        fractions = self.rows.weights.astype(extended) / self.rows.weights.sum(dtype=extended)
         magnitudes = abs(np.array(list(weights.values()), extended))
         penalty = (
             self.objective.l1 * magnitudes.sum() + self.objective.l2 * (magnitudes**2).sum() / 2
         )
-        return shares @ self._compute_losses(margins, self.labels - center, 0)[0] + penalty
+        return fractions @ self._compute_losses(margins, self.labels - center, 0)[0] + penalty
 
     def compute_dual_value(self, version, repair):
         """Return D of the repaired duals in extended precision, or 0 if that is larger."""
@@ -54,8 +54,8 @@ class Reference:
         elif self.objective.loss == "hinge":
             values = np.minimum(2 * labels - unit_alpha, 2 - 2 * labels + unit_alpha)
         else:
-            shares = np.array([labels - unit_alpha, 1 - labels + unit_alpha]).clip(1e-300)
-            values = -(shares * np.log(shares)).sum(axis=0)
+            fractions = np.array([labels - unit_alpha, 1 - labels + unit_alpha]).clip(1e-300)
+            values = -(fractions * np.log(fractions)).sum(axis=0)
         value = (row_weights * values - alpha * self.base_margins).sum() / row_weights.sum()
         # The terms of a column of timestamps cancel beyond extended precision, so fsum adds them.
         entries, sums = self.matrix.tocsc(), []
@@ -82,15 +82,15 @@ class Reference:
 
     @functools.cached_property
     def minimizer(self):
-        shares, has_intercept = (
+        fractions, has_intercept = (
             self.rows.weights / self.rows.weights.sum(),
             self.objective.fit_intercept,
         )
         matrix, l1, l2 = self.matrix.toarray(), self.objective.l1, self.objective.l2
-        means = has_intercept * (shares @ matrix)
-        scales = 1 / np.sqrt(shares @ (matrix - means) ** 2 + l2 + l1**2)
+        means = has_intercept * (fractions @ matrix)
+        scales = 1 / np.sqrt(fractions @ (matrix - means) ** 2 + l2 + l1**2)
         matrix = (matrix - means) * scales
-        offset = has_intercept * (self.objective.loss == "squared") * (shares @ self.labels)
+        offset = has_intercept * (self.objective.loss == "squared") * (fractions @ self.labels)
 
         def evaluate_point(point, smoothing):
             """point has the intercept, and the positive and negative parts of the weights."""
@@ -99,10 +99,12 @@ class Reference:
             losses, slopes = self._compute_losses(margins, self.labels, smoothing)
             weights = scales * (positive - negative)
             value = (
-                shares @ losses + l1 * scales @ (positive + negative) + l2 * weights @ weights / 2
+                fractions @ losses
+                + l1 * scales @ (positive + negative)
+                + l2 * weights @ weights / 2
             )
-            gradient = (shares * slopes) @ matrix + l2 * scales * weights
-            return value, np.r_[shares @ slopes, l1 * scales + gradient, l1 * scales - gradient]
+            gradient = (fractions * slopes) @ matrix + l2 * scales * weights
+            return value, np.r_[fractions @ slopes, l1 * scales + gradient, l1 * scales - gradient]
 
         point = np.zeros(1 + 2 * len(scales))
         bounds = [(None, None) if has_intercept else (0, 0), *[(0, None)] * (len(point) - 1)]
@@ -170,16 +172,16 @@ class Reference:
         if self.objective.loss == "squared":
             return (margins - labels) ** 2 / 2, margins - labels
         shift, width = (1, smoothing) if self.objective.loss == "hinge" else (0, 1)
-        excesses, shares = (
+        excesses, fractions = (
             np.array([shift - margins, shift + margins]),
             np.array([labels, 1 - labels]),
         )
         if not width:
-            return (shares * np.maximum(0, excesses)).sum(axis=0), None
-        slopes = shares * special.expit(excesses / width)
-        return (shares * width * np.logaddexp(0, excesses / width)).sum(axis=0), slopes[1] - slopes[
-            0
-        ]
+            return (fractions * np.maximum(0, excesses)).sum(axis=0), None
+        slopes = fractions * special.expit(excesses / width)
+        return (fractions * width * np.logaddexp(0, excesses / width)).sum(axis=0), slopes[
+            1
+        ] - slopes[0]
 
 
 def _sum_limbs(channels, values, scales, square_scales):

@@ -5,8 +5,8 @@ from scipy.optimize import linprog, minimize
 from scipy.special import expit
 
 from benchmarks.matrices import convert_to_csr
-from dualgap.data.objective import Objective
-from dualgap.data.rows import Rows
+from dualgap.model.objective import Objective
+from dualgap.rows.sparse_rows import Rows
 
 
 def solve_standardized(matrix, rows, objective) -> tuple[np.ndarray, float]:
@@ -16,20 +16,20 @@ def solve_standardized(matrix, rows, objective) -> tuple[np.ndarray, float]:
     design = np.c_[np.c_[matrix - means, means - matrix] / scales, np.ones(len(matrix))]
     l1, l2 = np.r_[objective.l1 / scales, 0], np.r_[objective.l2 / scales**2, 0]
     bounds = [(0, None)] * len(scales) + [(None, None) if objective.fit_intercept else (0, 0)]
-    signs, shares = 2 * rows.labels - 1, rows.weights / rows.weights.sum()
+    signs, fractions = 2 * rows.labels - 1, rows.weights / rows.weights.sum()
 
     def evaluate_objective(point):
         margins = design @ point
         losses, slopes = (margins - rows.labels) ** 2 / 2, margins - rows.labels
         if objective.loss == "logistic":
             losses, slopes = np.logaddexp(0, -signs * margins), -signs * expit(-signs * margins)
-        value = shares @ losses + (l1 + l2 * point / 2) @ point
-        return value, (shares * slopes) @ design + l1 + l2 * point
+        value = fractions @ losses + (l1 + l2 * point / 2) @ point
+        return value, (fractions * slopes) @ design + l1 + l2 * point
 
     if objective.loss == "hinge":
         constraints = -np.c_[signs[:, None] * design, np.eye(len(matrix))]
         bounds += [(0, None)] * len(matrix)
-        point = linprog(np.r_[l1, shares], constraints, -np.ones(len(matrix)), bounds=bounds).x
+        point = linprog(np.r_[l1, fractions], constraints, -np.ones(len(matrix)), bounds=bounds).x
     else:
         point, options = np.zeros(len(l1)), {"ftol": 0, "gtol": 1e-10}
         for _ in range(3):
@@ -58,7 +58,7 @@ def solve_precisely(rows: Rows, objective: Objective) -> tuple[np.ndarray, float
     design = np.c_[convert_to_csr(rows, count).toarray(), np.ones(rows.row_count)]
     design = design[:, : count + objective.fit_intercept].astype(np.longdouble)
     l1, l2 = np.outer([objective.l1, objective.l2], np.arange(design.shape[1]) < count)
-    signs, shares = 2 * rows.labels - 1, rows.weights / rows.weights.sum()
+    signs, fractions = 2 * rows.labels - 1, rows.weights / rows.weights.sum()
 
     def evaluate_point(point, smoothing):
         margins, sizes = design @ point, np.hypot(point, smoothing)
@@ -70,10 +70,10 @@ def solve_precisely(rows: Rows, objective: Objective) -> tuple[np.ndarray, float
             roots = np.hypot(slacks := 1 - signs * margins, smoothing)
             losses = np.maximum(slacks, 0) + smoothing**2 / (2 * (roots + abs(slacks)))
             slopes, curvatures = -signs * losses / roots, smoothing**2 / (2 * roots**3)
-        value = shares @ losses + l1 @ sizes + l2 @ point**2 / 2
-        gradient = (shares * slopes) @ design + l1 * point / sizes + l2 * point
+        value = fractions @ losses + l1 @ sizes + l2 @ point**2 / 2
+        gradient = (fractions * slopes) @ design + l1 * point / sizes + l2 * point
         diagonal = np.diag(np.sqrt(l1 * smoothing**2 / sizes**3 + l2))
-        return value, gradient, np.r_[np.sqrt(shares * curvatures)[:, None] * design, diagonal]
+        return value, gradient, np.r_[np.sqrt(fractions * curvatures)[:, None] * design, diagonal]
 
     point = np.zeros(design.shape[1], np.longdouble)
     for smoothing in np.logspace(0, -10, 11):

@@ -7,9 +7,9 @@ from scipy import sparse
 from scipy.special import expit
 
 from benchmarks.matrices import convert_to_csr
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
-from dualgap.data.rows import Rows
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.sparse_rows import Rows
 
 
 def generate_rows(

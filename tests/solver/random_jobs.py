@@ -7,10 +7,10 @@ import numpy as np
 from scipy import sparse
 
 from benchmarks.in_process import InProcessJob
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import resolve_objective
-from dualgap.data.rows import concatenate_rows, slice_rows
-from dualgap.data.summary import merge_summaries, summarize_rows
+from dualgap.model.objective import resolve_objective
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.sparse_rows import concatenate_rows, slice_rows
+from dualgap.rows.summary import merge_summaries, summarize_rows
 from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.matrix import BlockGroup, BlockSelection

@@ -6,8 +6,8 @@ from sklearn.linear_model import ElasticNet, LogisticRegression, Ridge
 from sklearn.svm import SVC, LinearSVC
 
 from benchmarks.matrices import convert_to_csr
-from dualgap.data.objective import Objective
-from dualgap.data.rows import Rows
+from dualgap.model.objective import Objective
+from dualgap.rows.sparse_rows import Rows
 from tests.solver.problems import compute_objective
 
 

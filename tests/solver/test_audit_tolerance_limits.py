@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.simulation import create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense.block import decode_matrix, decode_vector
 from dualgap.solver.dense.tolerances import _SAFETY_FACTOR, compute_tolerances
 from tests.solver.test_dense_tolerances import TOLERANCE_MISMATCH, audit_tolerances, generate_table

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from dualgap.data.objective import LOSSES
+from dualgap.model.objective import LOSSES
 from tests.solver.oracles import Reference
 from tests.solver.random_jobs import TRAITS, Job, create_data
 

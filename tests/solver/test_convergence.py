@@ -18,9 +18,9 @@ from benchmarks.hard_inputs import (
 )
 from benchmarks.round_table import CASES, create_case_job, create_settings
 from benchmarks.simulation import count_rounds, create_job, generate_partitions
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import LOSSES, Objective
 from dualgap.errors import NotCertifiedError
+from dualgap.model.objective import LOSSES, Objective
+from dualgap.rows.matrices import create_rows
 from dualgap.solver.controller import rho, safeguard
 from dualgap.solver.controller.tuning import Constant, Tuning
 from dualgap.solver.parameters import StepKind
@@ -94,12 +94,12 @@ def test_job_certifies_after_many_rounds_with_absent_workers(loss):
     ("loss", "penalty"), [("logistic", "l2"), ("squared", "l1"), ("hinge", "both")]
 )
 def test_fallback_alone_certifies(monkeypatch, loss, penalty):
-    step_share = property(lambda state: 50 / (51 + state.step_count))
-    monkeypatch.setattr(safeguard.Safeguard, "step_share", step_share)
+    step_fraction = property(lambda state: 50 / (51 + state.step_count))
+    monkeypatch.setattr(safeguard.Safeguard, "step_fraction", step_fraction)
     rows = generate_rows(loss)
     job = create_job([rows], create_objective(rows, loss, penalty), 3, target_gap=1e-3)
     assert_certified(job, rows, 2000)
-    assert job.head.state.proximal.local_momentum == job.head.state.proximal.hessian_share == 0
+    assert job.head.state.proximal.local_momentum == job.head.state.proximal.hessian_fraction == 0
 
 
 @pytest.mark.parametrize("factor", [1e-4, 1e6])
@@ -117,12 +117,12 @@ def test_stall_reduces_the_acceleration_then_starts_the_fallback_and_then_ends_t
     state = safeguard.Safeguard()
     for step in range(50):
         state = safeguard.observe_progress(problem, state, 0.85**step, 0.0, 0.0)
-    assert state.acceleration == state.step_share == 1
+    assert state.acceleration == state.step_fraction == 1
     for stalled_count in range(1, safeguard.FAILURE_TIMEOUT + 51):
         state = safeguard.observe_progress(problem, state, 1.0, 0.0, 0.0)
-        assert (state.step_share < 1) == (stalled_count > safeguard.FALLBACK_TIMEOUT + 50)
+        assert (state.step_fraction < 1) == (stalled_count > safeguard.FALLBACK_TIMEOUT + 50)
     assert state.acceleration < 0.01
-    assert safeguard.observe_progress(problem, state, 0.85**51, 0.0, 0.0).step_share == 1
+    assert safeguard.observe_progress(problem, state, 0.85**51, 0.0, 0.0).step_fraction == 1
     with pytest.raises(NotCertifiedError, match="raise the gap or the penalties"):
         safeguard.observe_progress(problem, state, 1.0, 0.0, 0.0)
 
@@ -187,7 +187,7 @@ def test_descent_reconciles_workers_whose_mean_labels_differ():
     job = create_case_job(case, dict(enumerate(partitions)), 16)
     records = list(job.run_rounds(40))
     assert records[-1].is_certified
-    assert any(record.base.state.controller.descent.share for record in records)
+    assert any(record.base.state.controller.descent.fraction for record in records)
 
 
 def test_subnormal_weight_is_harmless():

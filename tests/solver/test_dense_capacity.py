@@ -1,7 +1,7 @@
 import numpy as np
 
-from dualgap.data.matrices import create_rows
-from dualgap.data.summary import summarize_rows
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.summary import summarize_rows
 from dualgap.solver.problem import choose_dense_features
 
 

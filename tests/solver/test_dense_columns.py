@@ -6,8 +6,8 @@ from scipy import sparse
 
 from benchmarks.hard_inputs import count_verified_rounds, create_objective, generate_events
 from benchmarks.simulation import create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense.lattice import find_integer_combination
 from tests.known_issues import KnownIssueError, mark_known_issue
 

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.simulation import create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
 from dualgap.solver.dense.block import decode_vector
 from dualgap.solver.kernels.threads import Threads

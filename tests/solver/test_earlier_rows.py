@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from benchmarks.simulation import count_rounds, create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense.block import decode_matrix
 from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 

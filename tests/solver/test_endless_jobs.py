@@ -6,11 +6,11 @@ A change of the solver that ends them sooner fails here, instead of in a race of
 import numpy as np
 
 from dualgap.cli.main import main
-from dualgap.data.matrices import create_rows
-from dualgap.data.readers import ReadOptions, read_rows
-from dualgap.data.rows import concatenate_rows, slice_rows
+from dualgap.formats.readers import ReadOptions, read_rows
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.sparse_rows import concatenate_rows, slice_rows
 from tests.client.problems import create_problem
-from tests.coordinator.helpers import ENDLESS_OPTIONS
+from tests.coordinator.web.helpers import ENDLESS_OPTIONS
 from tests.faults.conftest import CLICK_OPTIONS, FEATURE_COUNT, WORKER_COUNT
 from tests.faults.scenario import ENDLESS_OPTIONS as FAULT_OPTIONS
 from tests.solver.random_jobs import Data, Job

@@ -6,9 +6,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from dualgap.data.objective import LOSSES
-from dualgap.data.rows import concatenate_rows
 from dualgap.errors import FormatVersionError
+from dualgap.model.objective import LOSSES
+from dualgap.rows.sparse_rows import concatenate_rows
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.matrix import PRIVATE_COUNT, BlockGroup
 from dualgap.solver.local.worker_solver import WorkerSolver
@@ -95,7 +95,7 @@ def test_v_is_within_its_stated_error_of_the_rational_sum(trait):
     list(job.run_rounds(3))
     reference, (shard,) = Reference(job), job.head.shards
     duals = np.concatenate([job.head.duals[key] for key in job.data.blocks]).astype(object)
-    values, errors = shard.sums.repair_shared(DualRepair())
+    values, errors = shard.sums.repair_dual_aggregate(DualRepair())
     assert np.count_nonzero(values) > 100
     for feature, value, error in zip(shard.sums.binary.indices, values, errors, strict=True):
         column = reference.matrix @ (reference.features == feature)

@@ -24,9 +24,9 @@ from benchmarks.hard_inputs import (
 from benchmarks.matrices import convert_to_csr
 from benchmarks.sentinel_tables import count_table_rounds
 from benchmarks.simulation import create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
 from dualgap.errors import NotCertifiedError
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from tests.solver.precise_solvers import solve_precisely, solve_standardized
 from tests.solver.problems import compute_objective, generate_rows
 
@@ -96,7 +96,7 @@ def test_weights_stay_in_the_range_of_a_fine_grid(fit_intercept):
 
 @pytest.mark.parametrize("fit_intercept", [True, False])
 @pytest.mark.parametrize(
-    ("sentinel", "shares", "overlap", "loss", "penalty"),
+    ("sentinel", "fractions", "overlap", "loss", "penalty"),
     [
         (SENTINEL, (0.9, 0.02), 0.99, "logistic", "l1"),
         (SENTINEL, (0.3, 0.0), 0.9, "hinge", "both"),
@@ -105,8 +105,8 @@ def test_weights_stay_in_the_range_of_a_fine_grid(fit_intercept):
         (SENTINEL, (0.3, 0.0), 1.0, "squared", "l2"),
     ],
 )
-def test_overlapping_sentinels_certify(sentinel, shares, overlap, loss, penalty, fit_intercept):
-    rows = generate_partial_sentinels(1, sentinel, shares, overlap, 400)
+def test_overlapping_sentinels_certify(sentinel, fractions, overlap, loss, penalty, fit_intercept):
+    rows = generate_partial_sentinels(1, sentinel, fractions, overlap, 400)
     objective = create_objective(rows, loss, penalty, fit_intercept)
     train_and_check_bounds(rows, objective, compute_optimum(rows, objective), 600, np.inf)
 

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from scipy import linalg, optimize
 
-from dualgap.data.byte_planes import decode_planes, encode_planes
 from dualgap.errors import InvalidInputError
+from dualgap.rows.byte_planes import decode_planes, encode_planes
 from dualgap.solver.dense import algebra
 from dualgap.solver.kernels import codecs, limb_tables
 from dualgap.solver.kernels.elementary import compute_exp, compute_log

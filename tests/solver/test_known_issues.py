@@ -5,8 +5,8 @@ import pytest
 
 from benchmarks.hard_inputs import Case, count_verified_rounds, create_case_job
 from benchmarks.simulation import create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 MAX_ROUND_COUNT = 1500

@@ -7,8 +7,8 @@ from scipy import sparse
 from benchmarks import hard_inputs
 from benchmarks.hard_inputs import Case, count_verified_rounds, create_objective, generate_amounts
 from benchmarks.simulation import count_rounds, create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense.algebra import compute_factor, solve_proximal_problem
 from tests.known_issues import KnownIssueError, mark_known_issue
 

@@ -27,8 +27,8 @@ def test_click_job_meets_its_target_and_a_warm_start_is_faster(case):
     old_window, new_window = generate_windows(case)
     cold, cold_count = train_job(case, old_window)
     assert cold_count <= case.target_round_count
-    max_share = 0.7
-    assert train_job(case, new_window, cold)[1] <= max_share * cold_count
+    max_fraction = 0.7
+    assert train_job(case, new_window, cold)[1] <= max_fraction * cold_count
 
 
 def test_model_of_unrelated_rows_costs_a_warm_start_few_rounds():

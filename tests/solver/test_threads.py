@@ -8,8 +8,8 @@ import pytest
 from scipy import sparse
 
 from benchmarks.simulation import count_rounds, create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import RowSettings
 from dualgap.solver.local.block_scanner import BlockScanner, never_expire

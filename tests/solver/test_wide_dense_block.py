@@ -10,8 +10,8 @@ import pytest
 import xxhash
 
 from benchmarks.simulation import create_job
-from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.model.objective import Objective
+from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense import algebra
 from dualgap.solver.dense.block import DenseBlock, decode_matrix
 from dualgap.solver.local.batches import BATCH_SIZE, transform_dense

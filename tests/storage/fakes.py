@@ -13,11 +13,11 @@ import msgspec
 from dualgap.consensus.root_register import RootRegister
 from dualgap.consensus.witness import WitnessService
 from dualgap.errors import UnavailableError
+from dualgap.runtime.tasks import TaskSet
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.placement import ServerInfo, ServerSet
-from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Access, Router, get_reply_decoder
 from tests.simulation import disk as simulated_disk
 from tests.simulation.loop import Scheduler
@@ -144,7 +144,7 @@ class MemoryCluster:
         disk = self.disks[address] = disk or self.disks[address].copy_durable_state()
         router = self.routers[address] = Router()
         tasks = self.tasks[address] = TaskSet()
-        marks = WitnessService(
+        witness = WitnessService(
             node_id,
             str(len(self.clients)),
             disk,
@@ -152,8 +152,10 @@ class MemoryCluster:
             self.metadata,
             blobs := self.create_client(),
         )
-        tasks.start_task(BlobService(node_id, disk, router, blobs, lambda stamp: None).run())
-        tasks.start_task(marks.run())
+        tasks.start_task(
+            BlobService(node_id, disk, router, blobs, lambda write_sequence: None).run()
+        )
+        tasks.start_task(witness.run())
         self.servers[address] = ServerInfo(node_id, address, "")
         self.update_server(address)
 
@@ -178,13 +180,13 @@ class MemoryCluster:
     def create_register(self):
         return RootRegister(self.metadata, self.create_client(), f"cluster{len(self.clients)}")
 
-    async def list_stamps(self, digest):
-        """Return the stamp of digest on each running server that has it."""
+    async def list_write_sequences(self, digest):
+        """Return the write sequence of digest on each running server that has it."""
         await asyncio.sleep(0.05)  # The third replica is written in the background.
         return {
-            address: stamp
+            address: write_sequence
             for address in sorted(self.routers.keys() - self.paused)
-            for stored_digest, stamp, _ in await self.call(address, ListBlobs(), 1.0)
+            for stored_digest, write_sequence, _ in await self.call(address, ListBlobs(), 1.0)
             if stored_digest == digest
         }
 

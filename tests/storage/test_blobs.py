@@ -11,7 +11,7 @@ from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
     DeleteBlobs,
-    ProtectedStamps,
+    ProtectedWriteSequences,
     PutBlob,
     RelayPutBlob,
 )
@@ -55,7 +55,7 @@ async def test_acknowledged_blob_survives_power_loss(replica_count, size):
     digest = await cluster.create_client().put_blob(content, 1, 5.0)
     for address in cluster.servers:
         cluster.start_server(address)
-    assert replica_count // 2 < len(await cluster.list_stamps(digest)) <= replica_count
+    assert replica_count // 2 < len(await cluster.list_write_sequences(digest)) <= replica_count
     assert await cluster.create_client().get_blob(digest, 5.0) == content
 
 
@@ -137,7 +137,7 @@ async def test_paused_replica_delays_one_read_and_is_used_again_after_it_resumes
         assert await measure_duration(client.get_blob(digest, 5.0)) < 0.02
     cluster.paused.clear()
     await asyncio.sleep(0.5)
-    assert len(await cluster.list_stamps(await client.put_blob(b"other", 1, 5.0))) == 3
+    assert len(await cluster.list_write_sequences(await client.put_blob(b"other", 1, 5.0))) == 3
 
 
 @pytest.mark.parametrize(
@@ -151,7 +151,7 @@ async def test_put_does_not_wait_for_a_paused_server(server_count, replica_count
     assert await measure_duration(client.put_blob(b"content", 1, 5.0)) < max_duration
     await asyncio.sleep(0.5)
     assert await measure_duration(client.put_blob(b"content", 2, 5.0)) < 0.02
-    assert len(await cluster.list_stamps(compute_digest(b"content"))) == min(
+    assert len(await cluster.list_write_sequences(compute_digest(b"content"))) == min(
         replica_count, server_count - 1
     )
 
@@ -168,7 +168,7 @@ async def test_put_waits_for_three_servers_unless_all_others_fail(stopped_count,
     await asyncio.sleep(3)
     assert not put.done()
     cluster.paused.remove(slow)
-    assert len(await cluster.list_stamps(await put)) == expected_count
+    assert len(await cluster.list_write_sequences(await put)) == expected_count
 
 
 @use_virtual_time
@@ -202,7 +202,7 @@ async def test_corrupt_replica_is_removed_and_repaired(detection):
         assert await client.get_ranges([create_range(content, 50, 100)], 5.0) == [content[50:150]]
     else:
         await asyncio.sleep(SCRUB_PASS_INTERVAL + 1)
-    assert sorted(await cluster.list_stamps(digest)) == sorted(others)
+    assert sorted(await cluster.list_write_sequences(digest)) == sorted(others)
     assert (await maintain_blobs(client, [digest], 2)).under_replicated_count == 0
     for other in others:
         cluster.stop_server(other)
@@ -219,7 +219,7 @@ async def test_duplicate_put_replaces_a_corrupt_copy():
     await client.put_blob(b"content", 3, 5.0)
     cluster.start_server("s0")
     assert await client.get_blob(digest, 5.0) == b"content"
-    assert await cluster.list_stamps(digest) == {"s0": 5}
+    assert await cluster.list_write_sequences(digest) == {"s0": 5}
 
 
 @pytest.mark.parametrize("size", [10, 1 << 20])
@@ -235,7 +235,7 @@ async def test_delayed_delete_never_removes_an_acknowledged_duplicate(size):
     for index in range(60):
         content = create_content(size, index)
         digest = await client.put_blob(content, 1, 5.0)
-        deletion = DeleteBlobs([digest], ProtectedStamps(5))
+        deletion = DeleteBlobs([digest], ProtectedWriteSequences(5))
         await asyncio.gather(
             delay_operation(0.005, client.put_blob(content, 5, 5.0)),
             delay_operation(index * 0.0002, cluster.call("s0", deletion, 5.0)),
@@ -251,7 +251,7 @@ async def test_full_server_is_skipped():
     address, *others = rank_addresses(cluster, b"content")
     cluster.disks[address].capacity = 0
     digest = await cluster.create_client().put_blob(b"content", 1, 5.0)
-    assert sorted(await cluster.list_stamps(digest)) == sorted(others)
+    assert sorted(await cluster.list_write_sequences(digest)) == sorted(others)
 
 
 @use_virtual_time
@@ -299,7 +299,7 @@ async def test_relayed_blob_is_sent_once_and_survives_power_loss():
         cluster.start_server(address)
     assert sent_requests == [RelayPutBlob]
     expected_addresses = rank_addresses(cluster, b"content")[:3]
-    assert await cluster.list_stamps(digest) == dict.fromkeys(expected_addresses, 7)
+    assert await cluster.list_write_sequences(digest) == dict.fromkeys(expected_addresses, 7)
 
 
 @pytest.mark.parametrize("fault", ["pause", "stop", "full_disk", "no_server_set"])
@@ -317,7 +317,7 @@ async def test_relayed_blob_bypasses_a_faulty_server(fault, rank):
     else:
         cluster.clients[int(address[1:])].server_set = ServerSet((), 1)
     assert await measure_duration(cluster.create_client().relay_blob(b"content", 1, 5.0)) < 0.5
-    assert len(await cluster.list_stamps(compute_digest(b"content"))) == 3
+    assert len(await cluster.list_write_sequences(compute_digest(b"content"))) == 3
 
 
 @use_virtual_time

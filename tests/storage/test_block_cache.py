@@ -1,12 +1,12 @@
 import asyncio
 import random
 
+from dualgap.runtime.tasks import TaskSet
 from dualgap.storage import block_cache
 from dualgap.storage.blob_client import BlobRange
-from dualgap.storage.blob_messages import DeleteBlobs, ProtectedStamps
+from dualgap.storage.blob_messages import DeleteBlobs, ProtectedWriteSequences
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import compute_digest
-from dualgap.tasks import TaskSet
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 
 # In virtual time, by which the background writes have ended.
@@ -98,7 +98,7 @@ async def test_deleted_segments_expire_also_after_a_restart_but_not_during_an_ou
     cache = BlockCache(disk, client)
     kept, deleted = [(await put_blocks(client, 3, 100, seed))[1] for seed in range(2)]
     await cache.get_ranges(kept + deleted, 5.0)
-    await client.network.call("s0", DeleteBlobs([deleted[0].blob], ProtectedStamps(2)), 5.0)
+    await client.network.call("s0", DeleteBlobs([deleted[0].blob], ProtectedWriteSequences(2)), 5.0)
     cluster.paused.add("s0")
     with TaskSet() as tasks:
         tasks.start_task(BlockCache(disk, client).run_expiry(released.append))

@@ -123,7 +123,7 @@ async def test_scrub_continues_after_any_read_error():
     with inject_errors(disk, "read_file", lambda name, *_: name == SECOND_PACK, errno.EBADMSG):
         await asyncio.sleep(SCRUB_PASS_INTERVAL + 5)
         for digest in digests:
-            assert sorted(await cluster.list_stamps(digest)) == ["s1", "s2"]
+            assert sorted(await cluster.list_write_sequences(digest)) == ["s1", "s2"]
         assert (await maintain_blobs(client, digests, 2)).under_replicated_count == 0
     assert SECOND_PACK not in disk.files
 
@@ -175,7 +175,7 @@ async def test_duplicate_that_no_sync_makes_durable_does_not_supersede_the_origi
     """After a failed fdatasync, Linux marks the pages clean, and later calls write nothing."""
     disk, other_disk = MemoryDisk(), MemoryDisk()
     await open_store(disk).write_blobs([create_blob(0)])
-    await open_store(other_disk).write_blobs([create_blob(0, stamp=2)])
+    await open_store(other_disk).write_blobs([create_blob(0, write_sequence=2)])
     disk.files[SECOND_PACK] = File(other_disk.files[FIRST_PACK].content)
     sync_file = disk.sync_file
     disk.sync_file = lambda name: name == SECOND_PACK or sync_file(name)
@@ -212,7 +212,7 @@ async def test_surplus_replicas_are_deleted_from_full_servers():
         disk.capacity = disk.get_used_byte_count() + RECORD_RESERVE_SIZE
         cluster.update_server(address, is_writable=False)
     await maintain_blobs(cluster.create_client(), [digest], 2)
-    assert len(await cluster.list_stamps(digest)) == 3
+    assert len(await cluster.list_write_sequences(digest)) == 3
 
 
 @use_virtual_time
@@ -239,10 +239,12 @@ async def test_replicas_are_spread_over_zones_that_were_added(new_zones):
             cluster.update_server(f"s{index}", zone=zone)
             stack.enter_context(inject_errors(cluster.disks[f"s{index}"], "write_file"))
         assert (await maintain_blobs(client, DIGESTS, 2)).under_replicated_count == len(DIGESTS)
-    for horizon in 3, 4:
-        assert (await maintain_blobs(client, DIGESTS, horizon)).under_replicated_count == 0
+    for gc_watermark in 3, 4:
+        assert (await maintain_blobs(client, DIGESTS, gc_watermark)).under_replicated_count == 0
     for digest in DIGESTS:
-        zones = [cluster.servers[address].zone for address in await cluster.list_stamps(digest)]
+        zones = [
+            cluster.servers[address].zone for address in await cluster.list_write_sequences(digest)
+        ]
         assert (len(zones), set(zones)) == (3, {"", *new_zones})
 
 

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from dualgap.errors import UnavailableError
-from dualgap.storage.blob_messages import DeleteBlobs, ProtectedStamps, PutBlob
+from dualgap.storage.blob_messages import DeleteBlobs, ProtectedWriteSequences, PutBlob
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
 from dualgap.storage.placement import rank_servers
@@ -31,7 +31,7 @@ async def put_on_all_servers(cluster, content):
 
 
 @use_virtual_time
-async def test_only_unreferenced_blobs_below_the_horizon_are_deleted():
+async def test_only_unreferenced_blobs_below_the_gc_watermark_are_deleted():
     cluster = MemoryCluster(4)
     client = cluster.create_client()
     referenced = await client.put_blob(b"aa", 1, 5.0)
@@ -42,7 +42,7 @@ async def test_only_unreferenced_blobs_below_the_horizon_are_deleted():
     assert report == MaintenanceReport(
         under_replicated_count=1, missing_count=1, deleted_count=3, stored_byte_count=12
     )
-    assert not await cluster.list_stamps(garbage)
+    assert not await cluster.list_write_sequences(garbage)
 
 
 @pytest.mark.parametrize("server_count", [3, 6])
@@ -51,9 +51,9 @@ async def test_every_server_is_replaced_in_turn(server_count):
     cluster = MemoryCluster(server_count)
     client = cluster.create_client()
     await put_contents(client)
-    for horizon, address in enumerate(cluster.servers, 2):
+    for gc_watermark, address in enumerate(cluster.servers, 2):
         cluster.start_server(address, MemoryDisk(), node_id=f"new-{address}")
-        assert (await maintain_blobs(client, DIGESTS, horizon)).under_replicated_count == 0
+        assert (await maintain_blobs(client, DIGESTS, gc_watermark)).under_replicated_count == 0
     await assert_contents_readable(cluster)
 
 
@@ -80,7 +80,7 @@ async def test_surplus_replicas_are_deleted_after_a_server_returns():
     assert (await maintain_blobs(client, DIGESTS, 2)).under_replicated_count == 0
     cluster.start_server("s0")
     assert (await maintain_blobs(client, DIGESTS, 3)).deleted_count > 0
-    assert {len(await cluster.list_stamps(digest)) for digest in DIGESTS} == {3}
+    assert {len(await cluster.list_write_sequences(digest)) for digest in DIGESTS} == {3}
 
 
 @use_virtual_time
@@ -90,15 +90,15 @@ async def test_corrupt_replicas_do_not_make_the_last_intact_one_surplus():
     digest = await put_on_all_servers(cluster, b"content")
     for server in rank_servers(cluster.servers.values(), digest)[:3]:
         cluster.disks[server.address].corrupt_bytes(b"content")
-    for horizon in range(2, 6):
-        await maintain_blobs(client, [digest], horizon)
-    assert len(await cluster.list_stamps(digest)) == 3
+    for gc_watermark in range(2, 6):
+        await maintain_blobs(client, [digest], gc_watermark)
+    assert len(await cluster.list_write_sequences(digest)) == 3
     assert await client.get_blob(digest, 5.0) == b"content"
 
 
-@pytest.mark.parametrize("second_horizon", [2, 3])
+@pytest.mark.parametrize("second_gc_watermark", [2, 3])
 @use_virtual_time
-async def test_two_leaders_with_different_preferences_keep_a_replica(second_horizon):
+async def test_two_leaders_with_different_preferences_keep_a_replica(second_gc_watermark):
     for seed in range(30):
         cluster = MemoryCluster(2, 1, seed)
         digest = await put_on_all_servers(cluster, b"content")
@@ -108,10 +108,11 @@ async def test_two_leaders_with_different_preferences_keep_a_replica(second_hori
         first, second = cluster.create_client(), cluster.create_client()
         first.server_set = first_set
         await asyncio.gather(
-            maintain_blobs(first, [digest], 2), maintain_blobs(second, [digest], second_horizon)
+            maintain_blobs(first, [digest], 2),
+            maintain_blobs(second, [digest], second_gc_watermark),
         )
         for address in cluster.servers:
-            await cluster.call(address, DeleteBlobs([digest], ProtectedStamps(2)), 5.0)
+            await cluster.call(address, DeleteBlobs([digest], ProtectedWriteSequences(2)), 5.0)
         assert await first.get_blob(digest, 5.0) == b"content"
 
 
@@ -134,8 +135,11 @@ async def test_deposed_leader_deletes_no_former_garbage_from_a_restarted_server(
 
     cluster = MemoryCluster(2, 1)
     client = cluster.create_client()
-    for address, stamp in ("s0", 1), ("s1", 9):  # The successor imports deleted content again.
-        await cluster.call(address, PutBlob(DIGESTS[0], stamp, False, memoryview(CONTENTS[0])), 5.0)
+    # The successor imports deleted content again.
+    for address, write_sequence in ("s0", 1), ("s1", 9):
+        await cluster.call(
+            address, PutBlob(DIGESTS[0], write_sequence, False, memoryview(CONTENTS[0])), 5.0
+        )
     cluster.update_server("s1", is_draining=True)
     report = await maintain_blobs(client, DIGESTS[:1], 5, scan_id=(2, 1))
     assert report.under_replicated_count == 0

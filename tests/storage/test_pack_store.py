@@ -6,13 +6,13 @@ import pytest
 
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.disk import FileDisk
-from dualgap.storage.pack_store import SHARED_PACK_SIZE, PackStore, StampedBlob
+from dualgap.storage.pack_store import SHARED_PACK_SIZE, PackStore, SequencedBlob
 from tests.storage.fakes import MemoryDisk, use_virtual_time
 
 
-def create_blob(seed, size=100, stamp=1):
+def create_blob(seed, size=100, write_sequence=1):
     content = random.Random(seed).randbytes(size)
-    return StampedBlob(compute_digest(content), stamp, content)
+    return SequencedBlob(compute_digest(content), write_sequence, content)
 
 
 def open_store(disk):
@@ -44,7 +44,7 @@ async def test_torn_duplicate_never_hides_an_acknowledged_blob():
     store = open_store(disk)
     await store.write_blobs([create_blob(0)])
     ((name, durable_size),) = disk.list_files().items()
-    await store.write_blobs([create_blob(0, stamp=2)])
+    await store.write_blobs([create_blob(0, write_sequence=2)])
     content = disk.files[name].content
     for size in range(durable_size, len(content)):
         for torn_content in content[:size], content[:size].ljust(len(content), b"\0"):
@@ -57,10 +57,10 @@ async def test_torn_duplicate_never_hides_an_acknowledged_blob():
 async def test_unsynced_duplicate_is_synced_before_the_original_is_deleted():
     disk, other_disk = MemoryDisk(), MemoryDisk()
     await open_store(disk).write_blobs([create_blob(0)])
-    await open_store(other_disk).write_blobs([create_blob(0, stamp=2)])
+    await open_store(other_disk).write_blobs([create_blob(0, write_sequence=2)])
     (disk.files["000000000001.pack"],) = other_disk.files.values()
     await open_store(disk).reclaim_space()
-    await assert_blobs_stored(disk.copy_durable_state(), [create_blob(0, stamp=2)])
+    await assert_blobs_stored(disk.copy_durable_state(), [create_blob(0, write_sequence=2)])
 
 
 @use_virtual_time
@@ -115,8 +115,10 @@ async def test_compaction_bounds_disk_use_while_reads_continue():
             extents = [(blob.digest, 5, 10) for blob in retained]
             assert await store.read_extents(extents) == [blob.content[5:15] for blob in retained]
 
-    for stamp in range(60):
-        blobs = [create_blob(stamp * 10 + index, 50_000, stamp) for index in range(10)]
+    for write_sequence in range(60):
+        blobs = [
+            create_blob(write_sequence * 10 + index, 50_000, write_sequence) for index in range(10)
+        ]
         await store.write_blobs(blobs)
         retained.append(blobs.pop())
         for blob in blobs:

@@ -6,7 +6,7 @@ import pytest
 
 from dualgap.errors import UnavailableError
 from dualgap.storage import blob_service
-from dualgap.storage.blob_messages import ProtectedStamps, PutBlob
+from dualgap.storage.blob_messages import ProtectedWriteSequences, PutBlob
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.durability import COPY_BATCH_SIZE, DurabilityCheck
 from tests.known_issues import KnownIssueError, mark_known_issue
@@ -27,7 +27,9 @@ async def measure_relayed_copies(monkeypatch, failure_seconds, batch_count):
         await cluster.call("s0", PutBlob(digest, 1, False, memoryview(content)), 5.0)
 
     def create_check():
-        return DurabilityCheck(cluster, cluster.get_server_set(), ProtectedStamps(1), digests)
+        return DurabilityCheck(
+            cluster, cluster.get_server_set(), ProtectedWriteSequences(1), digests
+        )
 
     check = create_check()
     assert not await check.query_servers()

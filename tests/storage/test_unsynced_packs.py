@@ -6,7 +6,7 @@ import contextlib
 import pytest
 
 from dualgap.storage import pack_store
-from dualgap.storage.blob_messages import FindBlobs, ProtectedStamps
+from dualgap.storage.blob_messages import FindBlobs, ProtectedWriteSequences
 from dualgap.storage.blob_service import PURGE_INTERVAL
 from dualgap.storage.durability import DurabilityCheck
 from dualgap.storage.maintenance import maintain_blobs
@@ -30,10 +30,12 @@ async def test_drain_counts_no_interrupted_copy(is_torn):
     cluster, disk = MemoryCluster(1, 1), MemoryDisk()
     client = cluster.create_client()
     blobs = [create_blob(seed, LARGE_WRITE_SIZE) for seed in range(4)]
-    for index, (digest, stamp, content) in enumerate(blobs):
-        await client.put_blob(content, stamp, 5.0)
+    for index, (digest, write_sequence, content) in enumerate(blobs):
+        await client.put_blob(content, write_sequence, 5.0)
         stored = content[:-4096] + bytes(4096) if is_torn else content
-        disk.files[f"{index:012d}.pack"] = File(encode_header(digest, stamp, len(content)) + stored)
+        disk.files[f"{index:012d}.pack"] = File(
+            encode_header(digest, write_sequence, len(content)) + stored
+        )
     if is_torn:
         disk.flush_page_cache()
     cluster.start_server("s1", disk)
@@ -88,9 +90,11 @@ async def start_drain_with_interrupted_copy(stack, is_torn, method_name, is_fail
     """Start the target s1 with an unsynced copy, and with errors until stack is closed."""
     cluster, disk = MemoryCluster(1, 1), MemoryDisk()
     client, blob = cluster.create_client(), create_blob(0, LARGE_WRITE_SIZE)
-    await client.put_blob(blob.content, blob.stamp, 5.0)
+    await client.put_blob(blob.content, blob.write_sequence, 5.0)
     stored = blob.content[:-4096] + bytes(4096) if is_torn else blob.content
-    disk.files[FIRST_PACK] = File(encode_header(blob.digest, blob.stamp, len(stored)) + stored)
+    disk.files[FIRST_PACK] = File(
+        encode_header(blob.digest, blob.write_sequence, len(stored)) + stored
+    )
     stack.enter_context(inject_errors(disk, method_name, is_failing))
     cluster.start_server("s1", disk)
     cluster.update_server("s0", is_draining=True)
@@ -133,13 +137,15 @@ async def test_unsynced_copy_is_a_source_but_no_replica():
     cluster, client, digest = await create_single_server(b"content")
     with inject_errors(cluster.disks["s0"], "sync_file"):
         cluster.start_server("s0", cluster.disks["s0"])
-        assert not await cluster.call("s0", FindBlobs([digest], ProtectedStamps(0)), 5.0)
+        assert not await cluster.call("s0", FindBlobs([digest], ProtectedWriteSequences(0)), 5.0)
         report = await maintain_blobs(client, [digest], 2)
         assert (report.under_replicated_count, report.missing_count) == (1, 0)
         cluster.start_server("s1", MemoryDisk())
-        for horizon in 2, 3:
-            assert (await maintain_blobs(client, [digest], horizon)).under_replicated_count == 0
-        assert list(await cluster.list_stamps(digest)) == ["s1"]
+        for gc_watermark in 2, 3:
+            assert (
+                await maintain_blobs(client, [digest], gc_watermark)
+            ).under_replicated_count == 0
+        assert list(await cluster.list_write_sequences(digest)) == ["s1"]
 
 
 @use_virtual_time
@@ -147,7 +153,7 @@ async def test_unsynced_blob_is_neither_durable_nor_lost():
     cluster, client, digest = await create_single_server(b"content")
     with inject_errors(cluster.disks["s0"], "sync_file"):
         cluster.start_server("s0", cluster.disks["s0"])
-        arguments = client.network, client.server_set, ProtectedStamps(0), [digest]
+        arguments = client.network, client.server_set, ProtectedWriteSequences(0), [digest]
         assert not await DurabilityCheck(*arguments).query_servers()
         assert await DurabilityCheck(*arguments).find_lost_blobs() == []
 

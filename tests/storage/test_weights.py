@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from dualgap.data.objective import Objective
-from dualgap.data.specification import FeatureSpecification
+from dualgap.model.objective import Objective
 from dualgap.protocol.records import BlockList, Root
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.records import encode_record
 from dualgap.storage.weights import (
     WeightIndex,

@@ -10,8 +10,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from dualgap.client.connection import Connection
-from dualgap.client.loop_thread import LoopThread
+from dualgap.client.session.connection import Connection
+from dualgap.client.session.loop_thread import LoopThread
 from dualgap.cluster.certificates import create_certificates
 from dualgap.errors import UnavailableError
 from dualgap.server import http as server_http

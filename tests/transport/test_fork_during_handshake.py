@@ -9,7 +9,7 @@ import pytest
 from dualgap.cluster.certificates import create_certificates
 from dualgap.transport.calls import Access
 from dualgap.transport.tls import load_tls
-from tests.client.test_forked_processes import run_program
+from tests.client.session.test_forked_processes import run_program
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 
@@ -72,7 +72,7 @@ def test_overlapping_handshakes_do_not_starve_a_fork(tmp_path, monkeypatch):
 
 C_FORK_PROGRAM = """
 import ctypes, os, signal, sys, threading
-from dualgap.fork_locks import delay_forks
+from dualgap.runtime.fork_locks import delay_forks
 
 def delay_forks_until_exit():
     with delay_forks():

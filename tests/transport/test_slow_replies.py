@@ -6,14 +6,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from dualgap.client.blob_retries import RetryingBlobClient
-from dualgap.client.connection import Connection
-from dualgap.data.specification import FeatureSpecification
+from dualgap.client.session.blob_retries import RetryingBlobClient
+from dualgap.client.session.connection import Connection
 from dualgap.errors import CallTimeoutError, UnavailableError
-from dualgap.node import worker_calls
+from dualgap.operations import worker_calls
+from dualgap.operations.worker_operations import AuditSplit, SplitResult
 from dualgap.protocol.api import GetClusterTag, GetDataset, ListDatasets
 from dualgap.protocol.records import Dataset
-from dualgap.protocol.worker_operations import AuditShare, ShareResult
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.solver.certificate.audit import RowAudit
 from dualgap.storage.blob_messages import FindBlobs, ReadExtents
 from dualgap.storage.digests import compute_digest
@@ -23,7 +23,7 @@ from tests.transport.echo_service import open_network, open_service, run_on_uvlo
 TIMEOUT = 3.0
 PACKET_SIZE, PACKET_SECONDS = 100, 0.05
 CONTENT = bytes(140 * PACKET_SIZE)
-SHARE_RESULT = ShareResult(RowAudit(1, 0, (), CONTENT), b"")
+SPLIT_RESULT = SplitResult(RowAudit(1, 0, (), CONTENT), b"")
 DATASET = Dataset(FeatureSpecification(), (), used_selectors={CONTENT.decode(): ()})
 
 
@@ -46,7 +46,7 @@ async def open_slow_node(max_packet_count=1000):
 
     tasks, writers = [], []
     async with open_service() as service:
-        replies = {AuditShare: SHARE_RESULT, ReadExtents: [CONTENT], FindBlobs: []}
+        replies = {AuditSplit: SPLIT_RESULT, ReadExtents: [CONTENT], FindBlobs: []}
         replies |= {GetClusterTag: "", GetDataset: DATASET, ListDatasets: {"rows": DATASET}}
         for request_type, reply in replies.items():
             service.router.add_handler(request_type, lambda _, reply=reply: asyncio.sleep(0, reply))
@@ -60,23 +60,23 @@ async def open_slow_node(max_packet_count=1000):
                 resource.close()
 
 
-async def run_audit_share(monkeypatch, max_packet_count):
+async def run_audit_split(monkeypatch, max_packet_count):
     monkeypatch.setattr(worker_calls, "CALL_TIMEOUT", TIMEOUT)
     async with open_slow_node(max_packet_count) as address, open_network() as network:
         workers = [SimpleNamespace(node_id="worker-0", address=address)]
-        request = AuditShare("id", compute_digest(b""), 0, 1)
+        request = AuditSplit("id", compute_digest(b""), 0, 1)
         return await worker_calls.run_operation(network, workers, request, 0.0)
 
 
 @run_on_uvloop
 async def test_worker_call_continues_while_its_reply_arrives(monkeypatch):
-    assert await run_audit_share(monkeypatch, 1000) == SHARE_RESULT
+    assert await run_audit_split(monkeypatch, 1000) == SPLIT_RESULT
 
 
 @run_on_uvloop
 async def test_worker_call_times_out_after_its_reply_stops(monkeypatch):
     with pytest.raises(CallTimeoutError):
-        await run_audit_share(monkeypatch, 10)
+        await run_audit_split(monkeypatch, 10)
 
 
 @run_on_uvloop

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from dualgap.client.connection import Connection
+from dualgap.client.session.connection import Connection
 from dualgap.errors import FormatVersionError, OutdatedProgramError, ProtocolVersionError
 from dualgap.protocol.api import GetClusterTag
 from dualgap.transport.addresses import parse_address

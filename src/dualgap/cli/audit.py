@@ -4,7 +4,7 @@ import argparse
 
 from dualgap.cli.client_options import add_client_arguments, add_version_arguments, create_client
 from dualgap.cli.output import print_record
-from dualgap.client.audits import AuditReport
+from dualgap.client.models.audits import AuditReport
 from dualgap.errors import DualgapError
 
 

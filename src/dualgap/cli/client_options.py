@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from dualgap.client.client import DEFAULT_JOB_RETRY_TIMEOUT, Client
-from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT
+from dualgap.client.session.connection import DEFAULT_RETRY_TIMEOUT
 
 
 def add_client_arguments(parser: argparse.ArgumentParser) -> None:

@@ -13,10 +13,10 @@ from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.temporary_cluster import TemporaryClient
 from dualgap.cluster.local import LocalCluster
-from dualgap.data.generator import GeneratorSettings, generate_partition
-from dualgap.data.parallel import count_cores
 from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.protocol.api import JobStatus
+from dualgap.runtime.parallel import count_cores
+from dualgap.synthetic.generator import GeneratorSettings, generate_partition
 
 MODEL = "demo"
 DATASET = "clicks"

@@ -7,9 +7,9 @@ from typing import Any
 from dualgap.cli.client_options import add_client_arguments, create_client
 from dualgap.cli.output import print_record
 from dualgap.cli.read_options import add_input_arguments, get_read_options, reject_file_options
-from dualgap.data.evaluation import evaluate_files
-from dualgap.data.model_file import load_model
 from dualgap.errors import InvalidInputError
+from dualgap.model.model_file import load_model
+from dualgap.scoring.evaluation import evaluate_files
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

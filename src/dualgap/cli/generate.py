@@ -12,7 +12,9 @@ from typing import Any, TypeVar, get_args
 
 import msgspec
 
-from dualgap.data.generator import (
+from dualgap.errors import InvalidInputError
+from dualgap.runtime.parallel import count_cores
+from dualgap.synthetic.generator import (
     MAX_PARTITION_COUNT,
     PARTITION_KEYS,
     SCHEMAS,
@@ -21,17 +23,15 @@ from dualgap.data.generator import (
     count_partition_rows,
     generate_batches,
 )
-from dualgap.data.parallel import count_cores
-from dualgap.data.synthetic.log_schema import IMPORT_OPTIONS
-from dualgap.data.synthetic.raw_logs import (
+from dualgap.synthetic.log_schema import IMPORT_OPTIONS
+from dualgap.synthetic.raw_logs import (
     LogFormat,
     LogSettings,
     count_file_rows,
     generate_log_tables,
     write_log_file,
 )
-from dualgap.data.writers import OutputFormat, write_partition
-from dualgap.errors import InvalidInputError
+from dualgap.synthetic.writers import OutputFormat, write_partition
 
 Settings = TypeVar("Settings", GeneratorSettings, LogSettings)
 Batch = TypeVar("Batch")
@@ -41,7 +41,7 @@ LOG_DEFAULTS = LogSettings(row_count=DEFAULTS.row_count)
 SETTING_OPTIONS = {
     "--rows": ("row_count", "rows in all partitions or hours together"),
     "--seed": ("seed", "selects the true model and the rows"),
-    "--positive-rate": ("positive_rate", "expected share of label 1"),
+    "--positive-rate": ("positive_rate", "expected fraction of label 1"),
     "--signal": ("signal", "standard deviation of the true margin"),
     "--drift": ("drift", "share of keys local to nearby partitions, or of effects that vary"),
     "--features": ("feature_count", "number of columns"),

@@ -5,9 +5,9 @@ import sys
 from pathlib import Path
 
 from dualgap.cli.read_options import add_read_arguments, get_read_options
-from dualgap.data.model_file import load_model
-from dualgap.data.scoring import predict_files
-from dualgap.data.writers import write_lines
+from dualgap.model.model_file import load_model
+from dualgap.scoring.file_scoring import predict_files
+from dualgap.synthetic.writers import write_lines
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

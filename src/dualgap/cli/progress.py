@@ -38,7 +38,7 @@ class JobProgress:
             self._candidate_index, self._gap_range = job.candidate_index, None
         gap_text = "-"
         if (gap := job.get_last_gap()) is not None:
-            gap_text = f"{gap:.2e}" + (" (withheld)" if job.withheld_gap else "")
+            gap_text = f"{gap:.2e}" + (" (unpublished)" if job.unpublished_gap else "")
             self._add_gap(gap, job.target_gap)
         # A round is received only once, and the last one of a status has no gap yet.
         last_rounds = [replace(record, version=version) for record in status.rounds[-1:]]

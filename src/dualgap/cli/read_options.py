@@ -5,7 +5,8 @@ from typing import get_args
 
 import msgspec
 
-from dualgap.data.specification import (
+from dualgap.errors import InvalidInputError
+from dualgap.schema.specification import (
     DEFAULT_HASH_MODULUS,
     DEFAULT_HASHING_VERSION,
     FileFormat,
@@ -13,7 +14,6 @@ from dualgap.data.specification import (
     NumericTransform,
     ReadOptions,
 )
-from dualgap.errors import InvalidInputError
 
 
 def add_read_arguments(parser: argparse.ArgumentParser) -> None:

@@ -11,9 +11,9 @@ from dualgap.cluster.settings import (
     format_sqlite_endpoint,
     validate_thread_count,
 )
-from dualgap.data.locations import resolve_directory
-from dualgap.data.parallel import count_cores
 from dualgap.errors import InvalidInputError
+from dualgap.files.locations import resolve_directory
+from dualgap.runtime.parallel import count_cores
 from dualgap.transport.addresses import (
     format_address,
     is_loopback_host,

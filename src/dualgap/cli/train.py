@@ -20,13 +20,13 @@ from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.temporary_cluster import TemporaryClient, choose_worker_count
 from dualgap.client.temporary_job import start_temporary_job
 from dualgap.cluster.fork_server import fork_server
-from dualgap.data.locations import parse_location
-from dualgap.data.objective import LOSSES
-from dualgap.data.output_files import validate_model_suffix
-from dualgap.data.sampling import validate_sampling_rate
 from dualgap.errors import DualgapError, InvalidInputError
+from dualgap.files.locations import parse_location
+from dualgap.model.objective import LOSSES
 from dualgap.protocol.records import Job, JobOptions
 from dualgap.protocol.views import describe_job
+from dualgap.rows.sampling import validate_sampling_rate
+from dualgap.runtime.output_files import validate_model_suffix
 
 DEFAULT_MODEL = "default"
 DEFAULT_OUTPUT = Path("model.npz")

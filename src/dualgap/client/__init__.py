@@ -1,1 +1,1 @@
-"""The Python interface."""
+"""The Python interface: Client, ModelReader and the estimators."""

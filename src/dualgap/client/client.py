@@ -14,36 +14,36 @@ from typing import TYPE_CHECKING, Any, Self
 import numpy as np
 from msgspec import structs
 
-from dualgap.client.accepted_overlaps import accept_overlap
-from dualgap.client.connection import Connection
-from dualgap.client.deletions import DeletionResult, delete_partitions
-from dualgap.client.imports import ImportOptions, import_sources
+from dualgap.client.datasets.accepted_overlaps import accept_overlap
+from dualgap.client.datasets.deletions import DeletionResult, delete_partitions
+from dualgap.client.datasets.imports import ImportOptions, import_sources
+from dualgap.client.datasets.local_sources import LocalFiles
+from dualgap.client.datasets.row_identities import wait_for_row_identities
+from dualgap.client.datasets.sources import Listing
+from dualgap.client.datasets.submissions import submit_with_sources
 from dualgap.client.jobs import create_job_options, get_certified_version
-from dualgap.client.local_sources import LocalFiles
-from dualgap.client.loop_thread import LoopThread
-from dualgap.client.row_identities import wait_for_row_identities
-from dualgap.client.sources import Listing
-from dualgap.client.submissions import submit_with_sources
-from dualgap.data.locations import AnyLocation, list_locations
-from dualgap.data.output_files import validate_model_suffix
-from dualgap.data.specification import (
+from dualgap.client.session.connection import Connection
+from dualgap.client.session.loop_thread import LoopThread
+from dualgap.errors import InvalidInputError, NotFoundError
+from dualgap.files.locations import AnyLocation, list_locations
+from dualgap.protocol import api
+from dualgap.protocol.import_decision import ImportResult, ImportRules, MissingAction
+from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
+from dualgap.runtime.fork_locks import delay_forks
+from dualgap.runtime.output_files import validate_model_suffix
+from dualgap.schema.specification import (
     DEFAULT_LABEL_COLUMN,
     FeatureSpecification,
     ReadOptions,
     TargetColumns,
 )
-from dualgap.errors import InvalidInputError, NotFoundError
-from dualgap.fork_locks import delay_forks
-from dualgap.protocol import api
-from dualgap.protocol.import_decision import ImportResult, ImportRules, MissingAction
-from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
 from dualgap.storage.placement import GetServerSet
 from dualgap.transport.calls import Reply, Request
 
 if TYPE_CHECKING:
-    from dualgap.client.audits import AuditReport
-    from dualgap.data.model_file import Model
-    from dualgap.data.rows import Rows
+    from dualgap.client.models.audits import AuditReport
+    from dualgap.model.model_file import Model
+    from dualgap.rows.sparse_rows import Rows
 
 AnyPath = str | PathLike[str]
 ProgressCallback = Callable[[api.JobStatus], None]
@@ -127,7 +127,7 @@ class Client:
             dry_run,
         )
         with delay_forks():
-            from dualgap.client.worker_sources import WorkerFiles
+            from dualgap.client.datasets.worker_sources import WorkerFiles
 
         local_files, worker_files = LocalFiles(read_options), WorkerFiles(connection, paths)
 
@@ -156,7 +156,7 @@ class Client:
     ) -> ImportResult:
         """Add a NumPy or SciPy matrix as the partition called name, unless dataset contains it."""
         with delay_forks():
-            from dualgap.data.matrices import create_rows
+            from dualgap.rows.matrices import create_rows
 
         rows = create_rows(matrix, labels, sample_weight, offsets)
         return self.import_rows(dataset, {name: rows}, np.shape(matrix)[1])
@@ -166,7 +166,7 @@ class Client:
     ) -> ImportResult:
         """Add partitions, keyed by name, that are already in the internal row format."""
         with delay_forks():
-            from dualgap.client.memory_sources import open_rows
+            from dualgap.client.datasets.memory_sources import open_rows
 
         sources = open_rows(self._connection.blobs, partitions, feature_count)
         return self._run_coroutine(
@@ -310,8 +310,8 @@ class Client:
     def upload_model(self, model: str, path: AnyPath) -> Version:
         """Publish an exported model.npz as the next version of model, without rows or duals."""
         with delay_forks():
-            from dualgap.client.uploads import upload_model
-            from dualgap.data.model_file import load_model
+            from dualgap.client.models.uploads import upload_model
+            from dualgap.model.model_file import load_model
 
         return self._run_coroutine(upload_model(self._connection, model, load_model(Path(path))))
 
@@ -328,7 +328,7 @@ class Client:
     def read_trained_partitions(self, version: Version) -> tuple[Partition, ...]:
         """Return the partitions of a retained version that a job of this cluster has trained."""
         with delay_forks():
-            from dualgap.client.downloads import read_trained_partitions
+            from dualgap.client.models.downloads import read_trained_partitions
 
         return self._run_coroutine(read_trained_partitions(self._connection, version))
 
@@ -336,7 +336,7 @@ class Client:
         """Atomically write model.npz, or the nonzero weights if path ends with .parquet."""
         validate_model_suffix(Path(path))
         with delay_forks():
-            from dualgap.data.model_file import encode_model, save_model
+            from dualgap.model.model_file import encode_model, save_model
 
         exported, downloaded = self._download_version(model, version)
         save_model(Path(path), encode_model(downloaded))
@@ -347,7 +347,7 @@ class Client:
     ) -> "AuditReport":
         """Recompute a version and its gap from stored rows and duals, here or on the workers."""
         with delay_forks():
-            from dualgap.client.audits import audit_version
+            from dualgap.client.models.audits import audit_version
 
         return self._run_coroutine(audit_version(self._connection, model, str(version), on_workers))
 
@@ -360,7 +360,7 @@ class Client:
     ) -> dict[str, Any]:
         """Return the version's number and its metrics on dataset, which workers compute."""
         with delay_forks():
-            from dualgap.client.evaluation import evaluate_version
+            from dualgap.client.models.evaluation import evaluate_version
 
         return self._run_coroutine(
             evaluate_version(self._connection, model, str(version), dataset, calibration_bins)
@@ -377,7 +377,7 @@ class Client:
 
     def _download_version(self, model: str, version: int | str) -> tuple[Version, "Model"]:
         with delay_forks():
-            from dualgap.client.downloads import download_model
+            from dualgap.client.models.downloads import download_model
 
         return self._run_coroutine(download_model(self._connection, model, str(version)))
 
@@ -407,7 +407,7 @@ class Client:
                 )
         if model is not None:
             with delay_forks():
-                from dualgap.node.stored_models import read_weight_index
+                from dualgap.checkpoints.stored_models import read_weight_index
 
             with suppress(NotFoundError):
                 version = self.get_version(model)

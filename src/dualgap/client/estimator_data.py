@@ -8,9 +8,9 @@ import numpy as np
 import scipy.sparse
 from numpy.typing import NDArray
 
-from dualgap.data.matrices import create_rows
-from dualgap.data.parallel import count_cores, run_in_order
-from dualgap.data.rows import Rows, collect_rows
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.sparse_rows import Rows, collect_rows
+from dualgap.runtime.parallel import count_cores, run_in_order
 
 Floats = NDArray[np.float64]
 Indices = NDArray[np.intp]

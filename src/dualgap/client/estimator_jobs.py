@@ -6,10 +6,10 @@ from typing import Any
 
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
-from dualgap.data.model_file import Model
-from dualgap.data.rows import Rows
 from dualgap.errors import NotFoundError
+from dualgap.model.model_file import Model
 from dualgap.protocol.records import Job
+from dualgap.rows.sparse_rows import Rows
 
 
 def train_on_rows(
@@ -31,7 +31,7 @@ def train_on_rows(
 
 
 def _has_evaluated_model(client: Client, job: Job) -> bool:
-    """The first version can lack a gap, while all later models were evaluated and withheld."""
+    """The first version can lack a gap, while all later models were evaluated and not published."""
     return job.evaluated_version is not None or any(
         record.version is not None and record.version.gap is not None
         for record in client.get_job(job.options.job_id).rounds

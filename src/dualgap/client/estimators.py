@@ -16,9 +16,9 @@ from dualgap.client.estimator_data import Floats, create_canonical_rows
 from dualgap.client.estimator_jobs import train_on_rows
 from dualgap.client.jobs import get_certified_version
 from dualgap.client.temporary_cluster import SharedCluster, TemporaryClient, choose_worker_count
-from dualgap.data.model_file import compute_sigmoid
-from dualgap.data.objective import Loss
 from dualgap.errors import InvalidInputError, NotCertifiedError
+from dualgap.model.model_file import compute_sigmoid
+from dualgap.model.objective import Loss
 
 try:
     from sklearn.base import BaseEstimator, ClassifierMixin, RegressorMixin

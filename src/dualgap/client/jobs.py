@@ -41,8 +41,8 @@ def get_certified_version(job: Job) -> Version:
     if version is not None:
         last_gap = f"last gap={version.gap:.6g}"
         last_gap += f" at version {version.version}" if version.version else " of a candidate"
-    if job.withheld_gap:
-        last_gap += f", a diverged model with gap={job.withheld_gap:.6g} was withheld"
+    if job.unpublished_gap:
+        last_gap += f", a diverged model with gap={job.unpublished_gap:.6g} was not published"
     raise NotCertifiedError(
         f"job {job.options.job_id!r} is not certified ({job.state}: {job.reason}); "
         f"{last_gap}, target gap={job.target_gap:g}{_suggest_gap(job)}"

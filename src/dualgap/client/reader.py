@@ -15,15 +15,15 @@ import numpy as np
 import scipy.sparse
 from numpy.typing import NDArray
 
-from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
-from dualgap.client.downloads import download_model
-from dualgap.client.loop_thread import LoopThread
-from dualgap.data.caching import cache_property
-from dualgap.data.model_file import Model
+from dualgap.client.models.downloads import download_model
+from dualgap.client.session.connection import DEFAULT_RETRY_TIMEOUT, Connection
+from dualgap.client.session.loop_thread import LoopThread
 from dualgap.errors import ConflictError, DualgapError, InvalidInputError
-from dualgap.fork_locks import delay_forks
+from dualgap.model.model_file import Model
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
+from dualgap.runtime.caching import cache_property
+from dualgap.runtime.fork_locks import delay_forks
 
 logger = logging.getLogger(__name__)
 _IDENTITY_FIELDS = ("version", "manifest", "committed_at")
@@ -146,14 +146,14 @@ class ModelReader:
     @cache_property
     def _row_scorer(self) -> Callable[[Mapping[Any, Any], Model], float]:
         with delay_forks():
-            from dualgap.data.row_scoring import predict_row
+            from dualgap.scoring.row_scoring import predict_row
 
         return predict_row
 
     @cache_property
     def _table_scorer(self) -> Callable[[Any, Model], NDArray[np.float64]]:
         with delay_forks():  # Matrices need neither Numba nor pyarrow.
-            from dualgap.data.tables import predict_table
+            from dualgap.scoring.table_scoring import predict_table
 
         return predict_table
 

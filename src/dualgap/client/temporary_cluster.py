@@ -10,9 +10,9 @@ from typing import Any, TypeVar
 
 from dualgap.client.client import Client
 from dualgap.cluster.local import LocalCluster, LocalNode
-from dualgap.concurrency import await_with_check
-from dualgap.data.parallel import count_cores
 from dualgap.errors import UnavailableError
+from dualgap.runtime.concurrency import await_with_check
+from dualgap.runtime.parallel import count_cores
 
 Result = TypeVar("Result")
 NODE_POLL_SECONDS = 0.5

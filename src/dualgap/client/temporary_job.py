@@ -4,19 +4,19 @@ import importlib
 from collections.abc import Sequence
 from contextlib import ExitStack
 
-from dualgap.client.connection import Connection
-from dualgap.client.local_sources import LocalFiles
-from dualgap.client.loop_thread import LoopThread
-from dualgap.client.submissions import submit_with_sources
+from dualgap.client.datasets.local_sources import LocalFiles
+from dualgap.client.datasets.submissions import submit_with_sources
+from dualgap.client.session.connection import Connection
+from dualgap.client.session.loop_thread import LoopThread
 from dualgap.client.temporary_cluster import await_with_nodes
 from dualgap.cluster.local import LocalCluster
-from dualgap.data.locations import list_locations
-from dualgap.data.specification import ReadOptions
-from dualgap.protocol.import_planning import plan_partitions
+from dualgap.files.locations import list_locations
+from dualgap.ingest.import_planning import plan_partitions
 from dualgap.protocol.records import JobOptions
+from dualgap.schema.specification import ReadOptions
 
 # Client.export_model imports these after the job, whereas this process is idle before it.
-EXPORT_MODULES = ("dualgap.client.downloads", "dualgap.data.model_file", "encodings.idna")
+EXPORT_MODULES = ("dualgap.client.models.downloads", "dualgap.model.model_file", "encodings.idna")
 
 
 def start_temporary_job(

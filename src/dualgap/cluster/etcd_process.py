@@ -20,7 +20,7 @@ from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.etcd_gateway import GATEWAY_HOST
 from dualgap.consensus.metadata import MAX_VOTER_COUNT, MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError
-from dualgap.tasks import TaskSet
+from dualgap.runtime.tasks import TaskSet
 from dualgap.transport.addresses import format_address, parse_address
 from dualgap.transport.owner_proxy import run_owner_proxy
 from dualgap.transport.tls import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE

@@ -4,7 +4,7 @@ A member cannot tell whether its disk is current, so each start is one of three 
 
 1. The other members have a quorum: discard the disk, and rejoin as a learner under a new id.
 2. They have none and a disk exists, as after a power loss: start from it. If that disk is old,
-   etcd can roll back, which the high-water mark detects and repairs.
+   etcd can roll back, which the witness record detects and repairs.
 3. They have none and the disk is empty: wait, unless all members are new.
 
 The fourth and fifth members may have been added after a restored backup. With one restored member
@@ -43,11 +43,11 @@ from dualgap.cluster.etcd_views import (
     is_quorum_possible,
 )
 from dualgap.cluster.settings import NodeSettings
-from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.consensus.etcd_gateway import EtcdGateway, EtcdStatusError, Message
 from dualgap.consensus.etcd_store import create_read_transaction
 from dualgap.consensus.metadata import MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.runtime.concurrency import gather_results, get_loop_time
 from dualgap.transport.http import add_ready_route, create_application
 from dualgap.transport.tls import load_tls
 

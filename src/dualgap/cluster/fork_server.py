@@ -12,8 +12,8 @@ import subprocess
 import threading
 
 from dualgap.cluster.child_processes import ChildProcess, start_module
-from dualgap.data.locations import AnyLocation, parse_location
 from dualgap.errors import DualgapError
+from dualgap.files.locations import AnyLocation, parse_location
 
 SOCKET_BUFFER_BYTES = 2**22
 

@@ -46,9 +46,9 @@ from dualgap.cluster.processes import (
 from dualgap.cluster.settings import NodeSettings, format_sqlite_endpoint
 from dualgap.consensus.lease import LEASE_KEY
 from dualgap.consensus.metadata_factory import open_metadata_store
-from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, DualgapError
 from dualgap.node.leader_link import get_registration_key
+from dualgap.runtime.parallel import count_cores
 
 OWNER_POLL_SECONDS = 0.2
 

@@ -19,8 +19,8 @@ from dualgap.cluster.versioned_files import (
     write_versioned_file,
 )
 from dualgap.consensus.metadata import REPLICA_COUNT, count_voters
-from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
+from dualgap.runtime.parallel import count_cores
 
 LAYOUT_FILE = "cluster.json"
 START_LOCK_FILE = "start-lock"
@@ -65,7 +65,7 @@ class Layout(VersionedRecord):
         return [node for node in self.nodes if node.role == role]
 
     def get_thread_count(self, role: NodeRole) -> int:
-        """Return thread_count for a worker if it is set, and otherwise a share of the cores."""
+        """Return thread_count for a worker if it is set, and otherwise a fraction of the cores."""
         share = max(1, count_cores() // len(self.list_nodes(role)))
         return self.thread_count or share if role == "worker" else share
 

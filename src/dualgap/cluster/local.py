@@ -34,8 +34,8 @@ from dualgap.cluster.processes import (
 from dualgap.cluster.settings import NodeRole, validate_thread_count
 from dualgap.cluster.status_query import query_status, require_ready_nodes, send_change
 from dualgap.cluster.versioned_files import DIRECTORY_FORMAT_VERSION
-from dualgap.data.locations import resolve_directory
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
+from dualgap.files.locations import resolve_directory
 from dualgap.protocol.api import ClusterStatus, DrainNode
 from dualgap.transport.tls import TlsContext, load_tls
 

@@ -21,8 +21,8 @@ from dualgap.cluster.process_setup import (
 
 def run_fork_server() -> None:
     with freeze_new_objects():
-        from dualgap.data.formats.detection import load_source_factory
-        from dualgap.data.readers import import_reader
+        from dualgap.formats.detection import load_source_factory
+        from dualgap.formats.readers import import_reader
         from dualgap.ingest.parser_service import load_kernels, serve_requests
 
         if len(sys.argv) > 1:

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.error import HTTPError
 
 from dualgap.errors import UnavailableError
-from dualgap.node.changes import identify_change
 from dualgap.protocol.api import Change, ClusterStatus, CountResponses, GetStatus
+from dualgap.protocol.changes import identify_change
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import TlsContext

@@ -15,16 +15,16 @@ from dualgap.cluster.peer_connections import connect_to_peers
 from dualgap.cluster.processes import read_runnable_time
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.metadata_factory import open_metadata_store
-from dualgap.coordinator import http as coordinator_http
 from dualgap.coordinator.node import Coordinator
-from dualgap.data.parallel import count_cores
+from dualgap.coordinator.web import http as coordinator_http
 from dualgap.node.context import NodeContext
 from dualgap.node.readiness import CheckReadiness
+from dualgap.runtime.parallel import count_cores
+from dualgap.runtime.tasks import TaskSet
 from dualgap.server import http as server_http
 from dualgap.server.node import Server
 from dualgap.storage.block_cache import CacheDisk
 from dualgap.storage.disk import FileDisk
-from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.http import (
     add_cluster_check,

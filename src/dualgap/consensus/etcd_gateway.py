@@ -7,8 +7,8 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from dualgap.concurrency import gather_results
 from dualgap.errors import UnavailableError
+from dualgap.runtime.concurrency import gather_results
 
 Message = dict[str, Any]
 Reply = TypeVar("Reply")

@@ -6,11 +6,11 @@ from base64 import b64decode, b64encode
 from collections import Counter
 from collections.abc import Sequence
 
-from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.consensus.etcd_gateway import EtcdGateway, Message
 from dualgap.consensus.metadata import OPERATION_TIMEOUT, REPLICA_COUNT
 from dualgap.errors import ForeignClusterError, UnavailableError
-from dualgap.tasks import CompletionQueue, TaskSet
+from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.tasks import CompletionQueue, TaskSet
 
 KEY_PREFIX = b"dualgap/"
 HEDGE_DELAY = 0.15

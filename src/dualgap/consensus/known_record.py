@@ -1,4 +1,4 @@
-"""A coordinator's durable copy of a marked record of the current epoch.
+"""A coordinator's durable copy of an acknowledged record of the current epoch.
 
 If etcd is empty, or most of its witnesses are, the servers that happen to run first cannot tell
 whether others have the current history. The recovery then waits for the witnesses that any running
@@ -10,12 +10,12 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Hashable, Iterable
 
-from dualgap.concurrency import gather_results, run_disk_operation
-from dualgap.consensus.mark_file import MarkFile, WitnessState
 from dualgap.consensus.root_record import RootRecord
+from dualgap.consensus.witness_record_file import WitnessRecordFile, WitnessState
 from dualgap.errors import UnavailableError
+from dualgap.runtime.concurrency import gather_results, run_disk_operation
+from dualgap.runtime.tasks import Batcher, TaskCache
 from dualgap.storage.disk import Disk
-from dualgap.tasks import Batcher, TaskCache
 from dualgap.transport.calls import Network, Request
 
 logger = logging.getLogger(__name__)
@@ -51,7 +51,7 @@ class KnownRecordFile:
     """Is written once per epoch. A coordinator whose disk fails continues without it."""
 
     def __init__(self, disk: Disk) -> None:
-        self._file = MarkFile(disk)
+        self._file = WitnessRecordFile(disk)
         self._record: RootRecord | None = None
         self._load_lock = asyncio.Lock()
         self._writes = Batcher(self._write_record)
@@ -60,11 +60,11 @@ class KnownRecordFile:
     async def read_record(self) -> RootRecord:
         async with self._load_lock:
             if self._record is None:
-                self._record = (await run_disk_operation(self._file.load_state)).mark
+                self._record = (await run_disk_operation(self._file.load_state)).witness_record
         return self._record
 
     async def save_record(self, record: RootRecord) -> None:
-        """Store a marked record, unless the file has one with its cluster and witnesses."""
+        """Store an acknowledged record, unless the file has one with its cluster and witnesses."""
         if record.cluster_id and not record.outgoing_witnesses:
             await self._saves.get_result(_get_record_key(record), lambda: self._await_write(record))
 

@@ -7,9 +7,9 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from dualgap.concurrency import Notifier, get_loop_time
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.errors import CallTimeoutError, DualgapError, UnavailableError
+from dualgap.runtime.concurrency import Notifier, get_loop_time
 from dualgap.storage.records import decode_record, encode_record
 
 logger = logging.getLogger(__name__)
@@ -52,7 +52,7 @@ class LeaderLease:
         probe_address: Callable[[str, float], Awaitable[object]] | None = None,
         get_runnable_time: Callable[[], float] = get_loop_time,
     ) -> None:
-        self.holder_changes = Notifier()
+        self.owner_changes = Notifier()
         self._metadata = metadata
         self._address = address
         self._lease: _Lease | None = None
@@ -64,27 +64,27 @@ class LeaderLease:
 
     @property
     def leader_address(self) -> str | None:
-        """The holder that was last observed."""
+        """The lease owner that was last observed."""
         return None if self._lease is None or self._lease.is_released else self._lease.address
 
     async def acquire_lease(self) -> None:
         """Return once this coordinator holds the lease."""
-        unchanged_count, has_holder_exited = 0, False
+        unchanged_count, has_owner_exited = 0, False
         while True:
             previous = self._lease
             try:
                 self._observe_value(await self._metadata.read_value(LEASE_KEY))
                 unchanged_count = unchanged_count + 1 if self._lease == previous else 0
-                if unchanged_count >= self._get_required_poll_count(has_holder_exited):
+                if unchanged_count >= self._get_required_poll_count(has_owner_exited):
                     if await self._write_lease(is_released=False):
                         return
                     unchanged_count = 0
             except UnavailableError as error:
                 logger.info("lease_poll_failed error=%s", error)
                 unchanged_count = 0
-            delay, has_holder_exited = POLL_INTERVAL, False
+            delay, has_owner_exited = POLL_INTERVAL, False
             if unchanged_count >= EXPIRY_POLL_COUNT:
-                start_time, has_holder_exited = get_loop_time(), await self._probe_exit()
+                start_time, has_owner_exited = get_loop_time(), await self._probe_exit()
                 delay -= get_loop_time() - start_time
             await asyncio.sleep(delay)
 
@@ -114,7 +114,10 @@ class LeaderLease:
                 await self._write_lease(is_released=True)
 
     async def _probe_exit(self) -> bool:
-        """Return whether a call to the holder fails. A call to a busy process only times out."""
+        """Return whether a call to the lease owner fails.
+
+        A call to a busy process only times out.
+        """
         try:
             if self._probe_address and self.leader_address:
                 await self._probe_address(self.leader_address, POLL_INTERVAL)
@@ -126,12 +129,12 @@ class LeaderLease:
         """Return a value that rises only while the load exceeds OVERLOAD_FRACTION."""
         return self._get_runnable_time() - OVERLOAD_FRACTION * get_loop_time()
 
-    def _get_required_poll_count(self, has_holder_exited: bool) -> int:
+    def _get_required_poll_count(self, has_owner_exited: bool) -> int:
         if self._lease is None:
             return 0
         if self._lease.address == self._address:
             return REACQUIRE_POLL_COUNT if self._lease.is_released and self._has_released else 0
-        extra_poll_count = 0 if has_holder_exited else self._lease.extra_poll_count
+        extra_poll_count = 0 if has_owner_exited else self._lease.extra_poll_count
         return 0 if self._lease.is_released else EXPIRY_POLL_COUNT + extra_poll_count
 
     def _count_extra_polls(self) -> int:
@@ -142,7 +145,7 @@ class LeaderLease:
         previous_address = self.leader_address
         self._lease = None if value is None else decode_record(value, _Lease)
         if self.leader_address != previous_address:
-            self.holder_changes.notify_waiters()
+            self.owner_changes.notify_waiters()
 
     async def _write_lease(self, is_released: bool) -> bool:
         """Replace the lease that was last observed, and return whether this node now holds it."""
@@ -152,6 +155,6 @@ class LeaderLease:
         value = encode_record(_Lease(self._address, renewal_count, is_released, extra_poll_count))
         overload_seconds = self._get_overload_seconds()  # A stall may delay the swap's reply.
         self._observe_value(await self._metadata.swap_value(LEASE_KEY, expected, value))
-        if is_holder := self.leader_address == self._address:
+        if is_owner := self.leader_address == self._address:
             self._renewal_overload_seconds = overload_seconds
-        return is_holder
+        return is_owner

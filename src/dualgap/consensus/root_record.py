@@ -50,7 +50,8 @@ def count_majority(witnesses: tuple[Witness, ...]) -> int:
 def count_optional_peers(witnesses: tuple[Witness, ...]) -> int:
     """Return how many peers a restarted witness may omit: 0 among three witnesses, 1 among five.
 
-    Without its own disk, each marked record is on count_majority - 1 peers, and it must read one.
+    Without its own disk, each acknowledged record is on count_majority - 1 peers, and it must read
+    one.
     """
     return count_majority(witnesses) - 2
 
@@ -75,11 +76,12 @@ def _create_epoch(parent: "RootRecord", witnesses: tuple[Witness, ...]) -> Epoch
 class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """revision increases by 1 with each change of the pointer or of the witnesses.
 
-    Each revision is one instance of Paxos, whose acceptors are the witnesses. A record is *marked*
-    once a majority of witnesses, and of outgoing_witnesses if any, has voted for it. The marked
-    records of one revision differ only in ballot, and a record is only derived from a marked one.
-    Marked records therefore form one chain, even if the store is rolled back, and previous_pointer,
-    the pointer of the preceding revision, is committed unless it equals pointer.
+    Each revision is one instance of Paxos, whose acceptors are the witnesses. A record is
+    *acknowledged* once a majority of witnesses, and of outgoing_witnesses if any, has voted for it.
+    The acknowledged records of one revision differ only in ballot, and a record is only derived
+    from an acknowledged one. Acknowledged records therefore form one chain, even if the store is
+    rolled back, and previous_pointer, the pointer of the preceding revision, is committed unless it
+    equals pointer.
 
     cluster_id is set by the first commit. A cluster's first record has no ballot. A swap compares
     encodings, so all defaults must remain omitted, as in the records of earlier releases.
@@ -145,14 +147,18 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
             for witnesses in (self.witnesses, self.outgoing_witnesses or self.witnesses)
         )
 
-    def is_mark_outdated(self, node_id: str, mark: "RootRecord") -> bool:
-        """Return whether this unanimous record proves that node_id has stored another mark."""
-        if not self.is_unanimous or mark.rank > self.rank:
+    def is_witness_record_outdated(self, node_id: str, witness_record: "RootRecord") -> bool:
+        """Return whether this unanimous record proves that node_id has stored another witness
+        record.
+        """
+        if not self.is_unanimous or witness_record.rank > self.rank:
             return False
         for server in self.lagging_servers:
             if server.witness.node_id == node_id:
-                return mark.revision < server.revision
-        return self.contradicts(mark) and any(item.node_id == node_id for item in self.witnesses)
+                return witness_record.revision < server.revision
+        return self.contradicts(witness_record) and any(
+            item.node_id == node_id for item in self.witnesses
+        )
 
     def is_beyond(self, other: "RootRecord") -> bool:
         """Return whether this record proves a commit that is neither other nor its ancestor."""
@@ -171,9 +177,11 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         return lineage[indexes[-1] + 1 :] if indexes else None
 
     def has_diverged_from(self, other: "RootRecord") -> bool:
-        """Return whether the epochs prove that the parents, which are marked, are on two branches.
+        """Return whether the epochs prove that the parents, which are acknowledged, are on two
+        branches.
 
-        Earlier releases omit the epochs together with the ballot, so their marks prove nothing.
+        Earlier releases omit the epochs together with the ballot, so their witness records prove
+        nothing.
         """
         branches = self.list_epochs_since_fork(other), other.list_epochs_since_fork(self)
         return NO_BALLOT not in (self.ballot, other.ballot) and any(
@@ -184,7 +192,8 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     def list_witnesses_since_fork(self, other: "RootRecord") -> list[Witness]:
         """Return the witnesses that have remained since the last epoch shared with other.
 
-        The backup contains them, so after its restore they store no mark of the discarded branch.
+        The backup contains them, so after its restore they store no witness record of the discarded
+        branch.
         """
         if (epochs := self.list_epochs_since_fork(other)) is None:
             return []
@@ -222,16 +231,17 @@ def select_newest(records: Iterable[RootRecord]) -> RootRecord:
     return max(records, key=lambda record: record.rank)
 
 
-class MarkReply(msgspec.Struct, frozen=True):
-    """peek_count is the number of PeekMark requests that the server has answered.
+class WitnessRecordReply(msgspec.Struct, frozen=True):
+    """peek_count is the number of PeekWitnessRecord requests that the server has answered.
 
     lost_node_ids are the witnesses that were declared lost since the server last voted. generation
     is that of this process's last catch-up: its reply is void if another one names a higher one.
-    is_vote is false if mark was copied in a catch-up, although its ballot is below promised_ballot.
+    is_vote is false if witness_record was copied in a catch-up, although its ballot is below
+    promised_ballot.
     """
 
     node_id: str
-    mark: RootRecord
+    witness_record: RootRecord = msgspec.field(name="mark")
     peek_count: int
     lost_node_ids: tuple[str, ...]
     promised_ballot: Ballot = NO_BALLOT
@@ -240,8 +250,9 @@ class MarkReply(msgspec.Struct, frozen=True):
     generations: Generations = {}
 
 
-class RaiseMark(Request[MarkReply], frozen=True):
-    """Store record durably if it supersedes the mark and breaks no promise, and return the mark.
+class StoreWitnessRecord(Request[WitnessRecordReply], frozen=True):
+    """Store record durably if it supersedes the witness record and breaks no promise, and return
+    the result.
 
     Afterwards, vote for no record with a ballot below promised_ballot. witness_id is the witness
     that the caller takes the server for, by default the server's own node id.
@@ -253,13 +264,13 @@ class RaiseMark(Request[MarkReply], frozen=True):
     generations: Generations = msgspec.field(default_factory=dict)
 
 
-class PeekMark(Request[MarkReply], frozen=True):
-    """Store generations, and return the mark, even if the server has not caught up."""
+class PeekWitnessRecord(Request[WitnessRecordReply], frozen=True):
+    """Store generations, and return the witness record, even if the server has not caught up."""
 
     generations: Generations = msgspec.field(default_factory=dict)
 
 
-class SkipHolder(Request[None], frozen=True):
+class SkipWitness(Request[None], frozen=True):
     """Stop waiting for a witness whose disk an operator has declared lost."""
 
     node_id: str

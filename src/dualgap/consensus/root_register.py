@@ -1,4 +1,6 @@
-"""The root pointer: a compare-and-swap register in the metadata store, backed by the mark."""
+"""The root pointer: a compare-and-swap register in the metadata store, backed by the witness
+record.
+"""
 
 import asyncio
 import contextlib
@@ -8,7 +10,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.consensus.known_record import KnownRecordFile, KnownRecordReader
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_record import (
@@ -29,16 +30,18 @@ from dualgap.consensus.unanimous_witnesses import (
 from dualgap.consensus.witness_client import MissingVoteError, SplitVoteError, WitnessClient
 from dualgap.consensus.witness_selection import WitnessSelector, select_initial_witnesses
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
+from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.tasks import Batcher
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs
 from dualgap.storage.placement import ServerInfo, ServerSet
-from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
 
 RETRY_TIMEOUT = 5.0
 RETRY_INTERVAL = 0.05
-MARK_WRITE_TIMEOUT = 10.0  # A disk may take as long for a mark as for the root's blob.
+# A disk may take as long for a witness record as for the root's blob.
+WITNESS_RECORD_WRITE_TIMEOUT = 10.0
 # A read does not wait for an earlier one that busy witnesses delay.
 READ_OVERLAP_SECONDS = 0.01
 Prefetch = Callable[[RootPointer], object]
@@ -62,7 +65,7 @@ async def _retry_operation(
 
 
 class RootRegister:
-    """No method returns or acknowledges a pointer before its record is marked (see RootRecord).
+    """No method returns or confirms a pointer before its record is acknowledged (see RootRecord).
 
     The first commit of a cluster gives it new_cluster_id, which no other register may have,
     because it also distinguishes this one's ballots.
@@ -81,21 +84,22 @@ class RootRegister:
         self._new_cluster_id = new_cluster_id
         self._metadata = metadata
         self._blobs = blobs
-        self._lost_ids: set[str] = set()  # Declarations that wait, until a record is marked.
-        self._marks = WitnessClient(blobs)
+        self._lost_ids: set[str] = set()  # Declarations that wait, until a record is acknowledged.
+        self._witness_records = WitnessClient(blobs)
         self._selector = WitnessSelector()
-        self._reads = Batcher(self._read_marked_pointer, READ_OVERLAP_SECONDS)
+        self._reads = Batcher(self._read_acknowledged_pointer, READ_OVERLAP_SECONDS)
         self._write_lock = asyncio.Lock()
-        self._marked_record: RootRecord | None = None  # None while the stored one is unknown.
-        self._newest_marked = INITIAL_RECORD
-        self._recovery_error = ""  # Of the last recover_pointer, until a record is marked.
-        # Once this record is marked, its votes are also promises for one proposal of a successor.
+        self._acknowledged_record: RootRecord | None = None  # None while the stored one is unknown.
+        self._newest_acknowledged = INITIAL_RECORD
+        self._recovery_error = ""  # Of the last recover_pointer, until a record is acknowledged.
+        # Once this record is acknowledged, its votes are also promises for one proposal of a
+        # successor.
         self._last_proposal: RootRecord | None = None
 
     @property
     def cluster_id(self) -> str:
-        """The committed cluster id, or empty until a marked record with one was seen."""
-        return self._newest_marked.cluster_id
+        """The committed cluster id, or empty until an acknowledged record with one was seen."""
+        return self._newest_acknowledged.cluster_id
 
     async def read_pointer(self, prefetch: Prefetch = lambda _: None) -> RootPointer:
         """Return the committed pointer. Concurrent calls share a read that starts after them.
@@ -107,7 +111,8 @@ class RootRegister:
     async def recover_pointer(
         self, migrate_store: Callable[[], Awaitable[None]] | None = None
     ) -> RootPointer:
-        """Return the committed pointer, after restoring a rolled-back store from the mark.
+        """Return the committed pointer, after restoring a rolled-back store from the witness
+        record.
 
         In a new cluster this chooses the witnesses, and raises UnavailableError until enough
         servers of the server set answer.
@@ -130,7 +135,7 @@ class RootRegister:
         root is the content that new refers to.
         """
         async with self._write_lock:
-            base = self._marked_record
+            base = self._acknowledged_record
             if base is None or base.pointer != expected or self._needs_ballot(base):
                 base = await self._recover_record()
             while base.pointer == expected:
@@ -147,29 +152,29 @@ class RootRegister:
         """Raise UnavailableError, which names the nodes to start, unless the voters answer."""
         record = await read_root_record(self._metadata)
         if record.witnesses:
-            await self._raise_marks(record)
+            await self._store_witness_records(record)
 
     async def require_all_witnesses(self) -> None:
         """Raise UnavailableError unless every witness votes. A restarted one then catches up."""
-        await self._marks.require_all_votes(await read_root_record(self._metadata))
+        await self._witness_records.require_all_votes(await read_root_record(self._metadata))
 
     async def declare_server_lost(self, node_id: str) -> None:
         """Apply an operator's decision that a server will not return with its disk."""
         stored = await read_root_record(self._metadata)
         if not stored.is_unanimous:
-            return await self._marks.declare_witness_lost(node_id, stored)
+            return await self._witness_records.declare_witness_lost(node_id, stored)
         servers = {member.node_id: member.address for member in stored.members}
         servers |= {server.node_id: server.address for server in self._blobs.server_set.servers}
         if node_id not in servers and node_id not in stored.lost_node_ids:
             raise NotFoundError(f"node {node_id!r} is not a server")
-        chain = await self._marks.read_chain(stored)
-        running_ids = {key for key, address in servers.items() if address in chain.marks}
+        chain = await self._witness_records.read_chain(stored)
+        running_ids = {key for key, address in servers.items() if address in chain.witness_records}
         if node_id in running_ids:
             raise ConflictError(f"node {node_id!r} is not lost: it answers at {servers[node_id]}")
         lost_ids = self._lost_ids = {node_id, *self._lost_ids} - running_ids
         stored = await read_root_record(self._metadata)  # A leader may have committed meanwhile.
         base = chain.follow_witnesses(stored)
-        chain.require_no_later_mark(base)
+        chain.require_no_later_witness_record(base)
         record = remove_lost_servers(base, lost_ids, running_ids)
         if await swap_root_record(self._metadata, stored, record) != record:
             raise UnavailableError(f"a commit preceded the declaration of {node_id!r}; retry")
@@ -182,27 +187,27 @@ class RootRegister:
         """
 
         def list_missing_ids() -> list[str]:
-            record, servers = self._newest_marked, server_set.list_remaining_servers()
+            record, servers = self._newest_acknowledged, server_set.list_remaining_servers()
             new_ids = {item.node_id for item in servers} - {item.node_id for item in record.members}
             return sorted(new_ids.intersection(node_ids)) if record.is_unanimous else []
 
         if list_missing_ids():
             with contextlib.suppress(UnavailableError):
-                await self._adapt_unanimous_witnesses(self._newest_marked, server_set)
+                await self._adapt_unanimous_witnesses(self._newest_acknowledged, server_set)
         return list_missing_ids()
 
     async def maintain_witnesses(self) -> None:
         """Restore a rolled-back store, and adapt the witnesses to the live servers."""
-        base = self._marked_record
+        base = self._acknowledged_record
         if base is None or (await read_root_record(self._metadata)) != base:
             async with self._write_lock:
-                latest = self._marked_record
+                latest = self._acknowledged_record
                 # Recovery is unnecessary if a concurrent commit explains the difference.
                 base = await self._recover_record() if latest is None or latest is base else latest
-        if self._marks.highest_ballot > base.ballot:
+        if self._witness_records.highest_ballot > base.ballot:
             # A failed candidate's promise would keep restarted witnesses from voting for base.
             async with self._write_lock:
-                if self._marked_record is base:
+                if self._acknowledged_record is base:
                     await self._commit_record(
                         base, base.derive_record(base.pointer, base.witnesses)
                     )
@@ -216,17 +221,21 @@ class RootRegister:
         if witnesses == base.witnesses and not base.outgoing_witnesses:
             # In an idle cluster, a restarted witness must catch up while its peers still answer.
             with contextlib.suppress(UnavailableError):
-                await self._marks.require_all_votes(base)
+                await self._witness_records.require_all_votes(base)
             return
         # A new witness must read its peers before it votes.
-        marks = await self._marks.peek_marks(witness.address for witness in witnesses)
-        if len(witnesses) - len(marks) > count_optional_peers(witnesses):
+        witness_records = await self._witness_records.peek_witness_records(
+            witness.address for witness in witnesses
+        )
+        if len(witnesses) - len(witness_records) > count_optional_peers(witnesses):
             return
         async with self._write_lock:
             current = await self._recover_record()
             if current.witnesses != base.witnesses:
                 return
-            if any(mark.is_beyond(current) for mark in marks.values()):
+            if any(
+                witness_record.is_beyond(current) for witness_record in witness_records.values()
+            ):
                 return  # That server belongs to a discarded history, and will exit.
             # The first record needs majorities of both groups, and the second ends the transition.
             while current.witnesses != witnesses or current.outgoing_witnesses:
@@ -237,12 +246,14 @@ class RootRegister:
         logger.info("witnesses_changed node_ids=%s", [witness.node_id for witness in witnesses])
 
     async def _adapt_unanimous_witnesses(self, base: RootRecord, server_set: ServerSet) -> None:
-        marks = await self._marks.copy_mark(base, list_candidates(base, server_set))
+        witness_records = await self._witness_records.copy_witness_record(
+            base, list_candidates(base, server_set)
+        )
         async with self._write_lock:
-            current = self._marked_record or await self._recover_record()
+            current = self._acknowledged_record or await self._recover_record()
             if current.witnesses != base.witnesses:
                 return
-            if record := adapt_witnesses(current, server_set, marks):
+            if record := adapt_witnesses(current, server_set, witness_records):
                 if await self._commit_record(current, record):
                     node_ids = [witness.node_id for witness in record.witnesses]
                     logger.info("witnesses_changed node_ids=%s", node_ids)
@@ -250,60 +261,64 @@ class RootRegister:
                 # Only a successor proves that the witnesses have stored the last commit.
                 await self._commit_record(base, base.derive_record(base.pointer, base.witnesses))
 
-    async def _read_marked_pointer(self, prefetches: list[Prefetch]) -> RootPointer:
+    async def _read_acknowledged_pointer(self, prefetches: list[Prefetch]) -> RootPointer:
         record = await read_root_record(self._metadata)
         if not record.witnesses and self._recovery_error:
             raise UnavailableError(f"the cluster has no leader: {self._recovery_error}")
         prefetches[0](record.pointer)
-        mark = await self._raise_marks(record)
-        if mark == record:
+        witness_record = await self._store_witness_records(record)
+        if witness_record == record:
             return record.pointer
         while True:
             # Either a commit overtook this read, or the store was rolled back.
             queried, record = record, await read_root_record(self._metadata)
-            if record != mark and record.revision <= mark.revision:
+            if record != witness_record and record.revision <= witness_record.revision:
                 raise UnavailableError(
                     f"the metadata store at sequence={record.pointer.sequence} is behind the "
-                    f"high-water mark at sequence={mark.pointer.sequence}"
+                    f"witness record at sequence={witness_record.pointer.sequence}"
                 )
-            # If the witnesses are unchanged, no revision above mark's was marked before this read.
-            is_bounded = mark.witnesses == queried.witnesses == record.witnesses
-            mark = await self._raise_marks(record)
-            if mark == record:
+            # If the witnesses are unchanged, no revision above witness_record's was acknowledged
+            # before this read.
+            is_bounded = witness_record.witnesses == queried.witnesses == record.witnesses
+            witness_record = await self._store_witness_records(record)
+            if witness_record == record:
                 return record.pointer
-            has_marked_parent = mark.previous_pointer != mark.pointer
-            if is_bounded and mark.revision > record.revision and has_marked_parent:
-                return mark.previous_pointer
+            has_acknowledged_parent = witness_record.previous_pointer != witness_record.pointer
+            if is_bounded and witness_record.revision > record.revision and has_acknowledged_parent:
+                return witness_record.previous_pointer
 
-    async def _raise_marks(self, record: RootRecord) -> RootRecord:
+    async def _store_witness_records(self, record: RootRecord) -> RootRecord:
         if not record.witnesses:
             raise UnavailableError("no leader has initialized or restored the root pointer yet")
-        mark = await self._marks.raise_marks(record)
-        if mark == record:
-            self._newest_marked = select_newest([self._newest_marked, record])
+        witness_record = await self._witness_records.store_witness_records(record)
+        if witness_record == record:
+            self._newest_acknowledged = select_newest([self._newest_acknowledged, record])
             self._recovery_error, self._lost_ids = "", set()
             if self._known_record_file:
                 await self._known_record_file.save_record(record)
-        return mark
+        return witness_record
 
-    async def _restore_record(self, stored: RootRecord, mark: RootRecord) -> RootRecord:
-        await self._marks.verify_rollback(stored, mark)
-        return await swap_root_record(self._metadata, stored, mark)
+    async def _restore_record(self, stored: RootRecord, witness_record: RootRecord) -> RootRecord:
+        await self._witness_records.verify_rollback(stored, witness_record)
+        return await swap_root_record(self._metadata, stored, witness_record)
 
     def _needs_ballot(self, base: RootRecord) -> bool:
-        return base != self._last_proposal or self._marks.highest_ballot != base.ballot
+        return base != self._last_proposal or self._witness_records.highest_ballot != base.ballot
 
     async def _commit_record(self, base: RootRecord, record: RootRecord, root: bytes = b"") -> bool:
-        """Store and mark record. Return False if it certainly was not stored."""
-        self._marked_record, ballot = None, base.ballot
+        """Store record, and have a quorum acknowledge it.
+
+        Return False if it certainly was not stored.
+        """
+        self._acknowledged_record, ballot = None, base.ballot
         if self._needs_ballot(base):
             (ballot, newest), _ = await _retry_operation(
-                lambda: self._marks.prepare_ballot(base, self._new_cluster_id)
+                lambda: self._witness_records.prepare_ballot(base, self._new_cluster_id)
             )
             if newest.revision > base.revision:
                 await self._restore_record(base, newest)
                 return False
-        revision = self._marks.get_unanimous_revision(base)
+        revision = self._witness_records.get_unanimous_revision(base)
         record = self._last_proposal = replace(record, ballot=ballot, unanimous_revision=revision)
         stored, is_retry = await _retry_operation(
             lambda: swap_root_record(self._metadata, base, record, root)
@@ -311,9 +326,11 @@ class RootRegister:
         if stored != record and not is_retry:
             return False
         if stored == record:
-            timeout = MARK_WRITE_TIMEOUT if record.is_unanimous else RETRY_TIMEOUT
+            timeout = WITNESS_RECORD_WRITE_TIMEOUT if record.is_unanimous else RETRY_TIMEOUT
             try:
-                stored, _ = await _retry_operation(lambda: self._raise_marks(record), timeout)
+                stored, _ = await _retry_operation(
+                    lambda: self._store_witness_records(record), timeout
+                )
             except MissingVoteError as error:
                 if not self._needs_ballot(record) and await self._omit_witnesses(record, error):
                     return True
@@ -323,21 +340,23 @@ class RootRegister:
                 f"the swap to sequence={record.pointer.sequence} has an unknown outcome: "
                 f"the root pointer is now {stored.pointer}"
             )
-        self._marked_record = record
+        self._acknowledged_record = record
         return True
 
     async def _omit_witnesses(self, record: RootRecord, error: MissingVoteError) -> bool:
         """Commit a successor of record, a proposal of this register, with only its voters."""
         logger.warning("witnesses_omitted error=%r", str(error))
-        marks = {voter.node_id: record for voter in error.voters}
-        return await self._commit_record(record, derive_witness_change(record, error.voters, marks))
+        witness_records = {voter.node_id: record for voter in error.voters}
+        return await self._commit_record(
+            record, derive_witness_change(record, error.voters, witness_records)
+        )
 
     async def _recover_record(self) -> RootRecord:
-        """Return a record that is both stored and marked."""
+        """Return a record that is both stored and acknowledged."""
         record = await read_root_record(self._metadata)
         while True:
             try:
-                successor = await self._raise_marks(record)
+                successor = await self._store_witness_records(record)
             except SplitVoteError:
                 successor = await self._repeat_proposal(record)
             except MissingVoteError as error:
@@ -353,10 +372,10 @@ class RootRegister:
                 if successor == record:
                     raise
             if successor == record:
-                self._marked_record = record
+                self._acknowledged_record = record
                 return record
             logger.info(
-                "root_record_behind_mark stored_revision=%d mark_revision=%d",
+                "root_record_behind_witness_record stored_revision=%d witness_record_revision=%d",
                 record.revision,
                 successor.revision,
             )
@@ -364,41 +383,47 @@ class RootRegister:
 
     async def _repeat_proposal(self, record: RootRecord) -> RootRecord:
         """Return the newest vote for record's revision with a new ballot, or a later record."""
-        ballot, successor = await self._marks.prepare_ballot(record, self._new_cluster_id)
+        ballot, successor = await self._witness_records.prepare_ballot(record, self._new_cluster_id)
         if successor.revision == record.revision:
             successor = self._last_proposal = replace(successor, ballot=ballot)
         return successor
 
     async def _search_servers(self, record: RootRecord) -> RootRecord:
-        """Return the newest mark that continues record, or a new cluster's first record."""
+        """Return the newest witness record that continues record, or a new cluster's first
+        record.
+        """
         servers = {server.address: server for server in self._blobs.server_set.servers}
-        chain = await self._marks.read_chain(record)
-        marks = chain.marks
+        chain = await self._witness_records.read_chain(record)
+        witness_records = chain.witness_records
         if record.witnesses:
             if (newest := chain.follow_witnesses(record)) == record:
-                chain.require_no_later_mark(record)
+                chain.require_no_later_witness_record(record)
             return newest
         if record.is_unanimous:  # All witnesses were declared lost.
-            if any(mark.is_unanimous and mark.rank > record.rank for mark in marks.values()):
+            if any(
+                witness_record.is_unanimous and witness_record.rank > record.rank
+                for witness_record in witness_records.values()
+            ):
                 return chain.select_current_record()
-            return self._choose_witnesses(record, [servers[key] for key in sorted(marks)])
+            return self._choose_witnesses(record, [servers[key] for key in sorted(witness_records)])
         if record.revision:
             raise UnavailableError("no leader has migrated the store of an earlier release yet")
         if self._read_known_records:
             chain.require_known_witnesses(await self._read_known_records(), record)
-        if any(mark.witnesses for mark in marks.values()):
+        if any(witness_record.witnesses for witness_record in witness_records.values()):
             return chain.select_current_record()
-        if len(silent := sorted(servers.keys() - marks.keys())) > 1:
+        if len(silent := sorted(servers.keys() - witness_records.keys())) > 1:
             raise UnavailableError(
                 f"the cluster may not be new: start the servers at {', '.join(silent)}"
             )
         # An erased store also loses the registrations, so the witnesses may not be known yet.
         listings = await gather_results(
-            self._blobs.network.call(address, ListBlobs(), RETRY_TIMEOUT) for address in marks
+            self._blobs.network.call(address, ListBlobs(), RETRY_TIMEOUT)
+            for address in witness_records
         )
         if any(listings):
-            raise UnavailableError("servers store blobs, but no known server has a high-water mark")
-        return self._choose_witnesses(record, [servers[key] for key in sorted(marks)])
+            raise UnavailableError("servers store blobs, but no known server has a witness record")
+        return self._choose_witnesses(record, [servers[key] for key in sorted(witness_records)])
 
     def _choose_witnesses(self, record: RootRecord, servers: list[ServerInfo]) -> RootRecord:
         if self._metadata.replica_count > 1:

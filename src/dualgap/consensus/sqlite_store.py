@@ -13,10 +13,10 @@ from typing import TypeVar
 
 from xxhash import xxh3_64_hexdigest
 
-from dualgap.concurrency import get_loop_time, run_blocking
 from dualgap.consensus import sqlite_database
 from dualgap.consensus.metadata import OPERATION_TIMEOUT
 from dualgap.errors import ConflictError, UnavailableError
+from dualgap.runtime.concurrency import get_loop_time, run_blocking
 
 Result = TypeVar("Result")
 

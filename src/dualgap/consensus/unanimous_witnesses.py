@@ -3,7 +3,7 @@
 Each server has the only copy of its blobs, so each undrained one is a witness, or *lagging* while
 it cannot vote. Once a leader has the promises of all witnesses, the vote of any one of them decides
 a record, because every later leader needs that one's promise too. So that leader can make the other
-witnesses lagging, and an old store always names a witness that has a later mark.
+witnesses lagging, and an old store always names a witness that has a later record.
 """
 
 from collections.abc import Container, Iterable, Mapping
@@ -18,10 +18,12 @@ from dualgap.storage.placement import ServerSet
 def derive_witness_change(
     base: RootRecord,
     witnesses: Iterable[Witness],
-    marks: Mapping[str, RootRecord],
+    witness_records: Mapping[str, RootRecord],
     released_ids: Container[str] = (),
 ) -> RootRecord:
-    """Return the successor of base with witnesses. marks are known to be stored, by node id.
+    """Return the successor of base with witnesses.
+
+    witness_records are known to be stored, by node id.
 
     The other servers of base become lagging, except released_ids.
     """
@@ -30,7 +32,10 @@ def derive_witness_change(
     revisions = {item.node_id: base.revision - 1 for item in base.witnesses}
     old_ids = set(revisions)
     revisions |= {item.witness.node_id: item.revision for item in base.lagging_servers}
-    revisions |= {key: min(mark.revision, base.revision) for key, mark in marks.items()}
+    revisions |= {
+        key: min(witness_record.revision, base.revision)
+        for key, witness_record in witness_records.items()
+    }
     lagging_servers = tuple(
         LaggingServer(witness, revisions.get(key, 0))
         for key, witness in ({item.node_id: item for item in base.members} | new).items()
@@ -53,16 +58,20 @@ def list_candidates(base: RootRecord, server_set: ServerSet) -> list[Witness]:
 
 
 def adapt_witnesses(
-    base: RootRecord, server_set: ServerSet, marks: Mapping[Witness, RootRecord]
+    base: RootRecord, server_set: ServerSet, witness_records: Mapping[Witness, RootRecord]
 ) -> RootRecord | None:
-    """Return the successor of base, which is marked, or None if its servers need no change.
+    """Return the successor of base, which is acknowledged, or None if its servers need no change.
 
-    marks are those of the candidates that have just stored base or an ancestor.
+    witness_records are those of the candidates that have just stored base or an ancestor.
     """
     released_ids = {server.node_id for server in server_set.list_removable_servers()}
     old_ids = {witness.node_id for witness in base.witnesses}
-    # A mark beyond base belongs to a discarded history, and its server will exit.
-    voters = [witness for witness, mark in marks.items() if not mark.is_beyond(base)]
+    # A witness record beyond base belongs to a discarded history, and its server will exit.
+    voters = [
+        witness
+        for witness, witness_record in witness_records.items()
+        if not witness_record.is_beyond(base)
+    ]
     witnesses = [witness for witness in voters if witness.node_id not in released_ids]
     if old_ids.isdisjoint(witness.node_id for witness in witnesses):
         witnesses = voters  # A drained witness remains until its successor has become one.
@@ -72,7 +81,9 @@ def adapt_witnesses(
     is_changed = has_released_member or set(witnesses) != set(base.witnesses)
     if not is_changed or old_ids.isdisjoint(witness.node_id for witness in witnesses):
         return None
-    stored = {item.node_id: marks[item] for item in witnesses} | dict.fromkeys(old_ids, base)
+    stored = {item.node_id: witness_records[item] for item in witnesses} | dict.fromkeys(
+        old_ids, base
+    )
     return derive_witness_change(base, witnesses, stored, released_ids)
 
 
@@ -81,7 +92,8 @@ def remove_lost_servers(
 ) -> RootRecord:
     """Return a successor of base without lost_ids, whose promises an operator's decision replaces.
 
-    base is the newest mark of running_ids. Without a remaining member, any server may succeed.
+    base is the newest witness record of running_ids. Without a remaining member, any server may
+    succeed.
     """
     witnesses = [item for item in base.witnesses if item.node_id not in lost_ids]
     if silent_ids := [item.node_id for item in witnesses if item.node_id not in running_ids]:

@@ -3,36 +3,39 @@
 import contextlib
 from collections.abc import Callable, Iterable
 
-from dualgap.concurrency import gather_results
-from dualgap.consensus.mark_chain import MarkChain
-from dualgap.consensus.mark_conflicts import require_consistent_marks
 from dualgap.consensus.root_record import (
     INITIAL_RECORD,
     NO_BALLOT,
     Ballot,
     Generations,
-    MarkReply,
-    PeekMark,
-    RaiseMark,
+    PeekWitnessRecord,
     RootRecord,
-    SkipHolder,
+    SkipWitness,
+    StoreWitnessRecord,
     Witness,
+    WitnessRecordReply,
     count_majority,
     merge_generations,
     select_newest,
 )
+from dualgap.consensus.witness_record_chain import WitnessRecordChain
+from dualgap.consensus.witness_record_conflicts import require_consistent_witness_records
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
+from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.tasks import CompletionQueue, TaskSet
 from dualgap.storage.blob_client import BlobClient
-from dualgap.tasks import CompletionQueue, TaskSet
 from dualgap.transport.calls import Request
 
 RAISE_TIMEOUT = 2.0
 PEEK_TIMEOUT = 1.0
-Replies = dict[Witness, MarkReply]
+Replies = dict[Witness, WitnessRecordReply]
 
 
 class SplitVoteError(UnavailableError):
-    """A majority answered, but its promises or marks differ. Only a higher ballot can succeed."""
+    """A majority answered, but its promises or witness records differ.
+
+    Only a higher ballot can succeed.
+    """
 
 
 class MissingVoteError(UnavailableError):
@@ -50,28 +53,32 @@ def describe_absent_witness(witness: Witness, address: str) -> str:
     )
 
 
-def _has_quorum(record: RootRecord, replies: dict[Witness, MarkReply]) -> bool:
+def _has_quorum(record: RootRecord, replies: dict[Witness, WitnessRecordReply]) -> bool:
     return record.has_quorum({witness: reply.node_id for witness, reply in replies.items()})
 
 
-def _is_marked(record: RootRecord, replies: dict[Witness, MarkReply]) -> bool:
-    votes = {key: reply for key, reply in replies.items() if reply.is_vote and reply.mark == record}
+def _is_acknowledged(record: RootRecord, replies: dict[Witness, WitnessRecordReply]) -> bool:
+    votes = {
+        key: reply
+        for key, reply in replies.items()
+        if reply.is_vote and reply.witness_record == record
+    }
     return _has_quorum(record, votes)
 
 
 def _find_vote_result(record: RootRecord, replies: Replies) -> RootRecord | None:
-    marks = dict.fromkeys(reply.mark for reply in replies.values())
-    for mark in marks:
-        if mark.rank >= record.rank and _is_marked(mark, replies):
-            return mark
-    newest = select_newest([record, *marks])
+    witness_records = dict.fromkeys(reply.witness_record for reply in replies.values())
+    for witness_record in witness_records:
+        if witness_record.rank >= record.rank and _is_acknowledged(witness_record, replies):
+            return witness_record
+    newest = select_newest([record, *witness_records])
     return newest if newest is not record and _has_quorum(record, replies) else None
 
 
 def _find_majority_fork(
-    record: RootRecord, replies: dict[Witness, MarkReply], addresses: dict[Witness, str]
+    record: RootRecord, replies: dict[Witness, WitnessRecordReply], addresses: dict[Witness, str]
 ) -> RootRecord:
-    """Return the one other record of record's revision that is or can still become marked.
+    """Return the one other record of record's revision that is or can still become acknowledged.
 
     replies come from a quorum, and tie with record. Each of them needs a majority of the
     previous revision's witnesses. Raises SplitVoteError if there is no such record.
@@ -80,13 +87,15 @@ def _find_majority_fork(
     for witness in record.queried_witnesses:
         if witness not in replies and witness.node_id not in lost_ids:
             cause = describe_absent_witness(witness, addresses[witness])
-            raise UnavailableError(f"the marks differ, and {cause}")
+            raise UnavailableError(f"the witness records differ, and {cause}")
     previous_witnesses = record.outgoing_witnesses or record.witnesses
-    marks = [replies[witness].mark for witness in previous_witnesses if witness in replies]
-    for mark in marks:
-        is_fork = mark != record and mark.rank == record.rank
-        if is_fork and marks.count(mark) >= count_majority(previous_witnesses):
-            return mark
+    witness_records = [
+        replies[witness].witness_record for witness in previous_witnesses if witness in replies
+    ]
+    for witness_record in witness_records:
+        is_fork = witness_record != record and witness_record.rank == record.rank
+        if is_fork and witness_records.count(witness_record) >= count_majority(previous_witnesses):
+            return witness_record
     raise SplitVoteError(f"no record with revision={record.revision} has a majority of witnesses")
 
 
@@ -103,7 +112,11 @@ def _create_quorum_error(
         f"not all servers confirmed {details} ({'; '.join(causes)}), or if a disk is lost, run "
         f"`dualgap node declare-lost {absent_ids[0]}`"
     )
-    voters = [item for item in record.witnesses if item in replies and replies[item].mark == record]
+    voters = [
+        item
+        for item in record.witnesses
+        if item in replies and replies[item].witness_record == record
+    ]
     if set(voters) - {item.witness for item in record.lagging_servers}:
         return MissingVoteError(message, voters)
     return UnavailableError(message)
@@ -121,7 +134,9 @@ class WitnessClient:
         self._revisions: dict[str, int] = {}  # Of the last reply of each witness.
 
     def get_unanimous_revision(self, record: RootRecord) -> int:
-        """Return a revision up to that of record, which is marked, that all its witnesses have."""
+        """Return a revision up to that of record, which is acknowledged, that all its witnesses
+        have.
+        """
         revision = min(
             (self._revisions.get(item.node_id, 0) for item in record.witnesses), default=0
         )
@@ -134,18 +149,21 @@ class WitnessClient:
                 return server.address
         return witness.address
 
-    async def raise_marks(self, record: RootRecord) -> RootRecord:
-        """Return record once it is marked, or else a record that supersedes it.
+    async def store_witness_records(self, record: RootRecord) -> RootRecord:
+        """Return record once it is acknowledged, or else a record that supersedes it.
 
-        That is the newest mark of a majority, or the only record of the same revision that can
-        be marked. Raises SplitVoteError if record needs a higher ballot.
+        That is the newest witness record of a majority, or the only record of the same revision
+        that can be acknowledged. Raises SplitVoteError if record needs a higher ballot.
         """
-        mark, replies = await self._query_witnesses(
+        witness_record, replies = await self._query_witnesses(
             record, NO_BALLOT, lambda replies: _find_vote_result(record, replies)
         )
-        if mark is not None:
-            return mark
-        if any(item.mark != record and item.mark.rank == record.rank for item in replies.values()):
+        if witness_record is not None:
+            return witness_record
+        if any(
+            item.witness_record != record and item.witness_record.rank == record.rank
+            for item in replies.values()
+        ):
             addresses = {witness: self.resolve_address(witness) for witness in record.all_witnesses}
             return _find_majority_fork(record, replies, addresses)
         raise SplitVoteError(
@@ -156,17 +174,19 @@ class WitnessClient:
         self, record: RootRecord, process_id: str
     ) -> tuple[Ballot, RootRecord]:
         """Return a new ballot that a majority of record's witnesses has promised, and the newest
-        of record and their marks."""
+        of record and their witness records."""
         ballot = self.highest_ballot = max(self.highest_ballot, record.ballot)[0] + 1, process_id
 
-        def find_newest_mark(replies: Replies) -> RootRecord | None:
+        def find_newest_witness_record(replies: Replies) -> RootRecord | None:
             promises = {
                 key: item for key, item in replies.items() if item.promised_ballot == ballot
             }
-            marks = (reply.mark for reply in promises.values())
-            return select_newest([record, *marks]) if _has_quorum(record, promises) else None
+            witness_records = (reply.witness_record for reply in promises.values())
+            return (
+                select_newest([record, *witness_records]) if _has_quorum(record, promises) else None
+            )
 
-        newest, _ = await self._query_witnesses(record, ballot, find_newest_mark)
+        newest, _ = await self._query_witnesses(record, ballot, find_newest_witness_record)
         if newest is None:
             raise UnavailableError(f"another leader has a higher ballot than {ballot[0]}")
         return ballot, newest
@@ -196,7 +216,7 @@ class WitnessClient:
         find_result: Callable[[Replies], RootRecord | None],
     ) -> tuple[RootRecord | None, Replies]:
         """Return the first result, or else None with the valid replies of at least a quorum."""
-        calls: CompletionQueue[MarkReply] = CompletionQueue(self._calls)
+        calls: CompletionQueue[WitnessRecordReply] = CompletionQueue(self._calls)
         witnesses = {
             calls.start_task(self._call_witness(witness, record, ballot, RAISE_TIMEOUT)): witness
             for witness in record.queried_witnesses
@@ -223,56 +243,61 @@ class WitnessClient:
 
     async def _call_witness(
         self, witness: Witness, record: RootRecord, ballot: Ballot, timeout: float
-    ) -> MarkReply:
-        request = RaiseMark(record, ballot, witness.node_id, self._generations)
+    ) -> WitnessRecordReply:
+        request = StoreWitnessRecord(record, ballot, witness.node_id, self._generations)
         reply = await self._blobs.network.call(self.resolve_address(witness), request, timeout)
         if record.is_unanimous and reply.node_id != witness.node_id:
             raise UnavailableError(f"server {reply.node_id} has its address")
         self.highest_ballot = max(self.highest_ballot, reply.promised_ballot)
         self._generations = merge_generations(self._generations, reply.generations)
-        self._revisions[witness.node_id] = reply.mark.revision
+        self._revisions[witness.node_id] = reply.witness_record.revision
         return reply
 
-    def _is_superseded(self, witness: Witness, reply: MarkReply) -> bool:
+    def _is_superseded(self, witness: Witness, reply: WitnessRecordReply) -> bool:
         return reply.generation < self._generations.get(witness.node_id, NO_BALLOT)
 
     async def require_all_votes(self, record: RootRecord) -> None:
-        """Raise UnavailableError unless every witness has caught up to the marked record."""
+        """Raise UnavailableError unless every witness has caught up to the acknowledged record."""
         witnesses = record.queried_witnesses
         calls = [self._call_witness(item, record, NO_BALLOT, PEEK_TIMEOUT) for item in witnesses]
         for task in list(map(self._calls.start_task, calls)):  # A failure cancels no other call.
             await task
 
-    async def verify_rollback(self, stored: RootRecord, mark: RootRecord) -> None:
-        """Raise MarkConflictError if the restore of a backup may have put stored behind mark."""
-        if mark.contradicts(stored) and not mark.is_unanimous:  # Otherwise old disks refuse it.
-            witnesses = stored.witnesses + mark.all_witnesses
+    async def verify_rollback(self, stored: RootRecord, witness_record: RootRecord) -> None:
+        """Raise WitnessConflictError if the restore of a backup may have put stored behind
+        witness_record.
+        """
+        # Otherwise old disks refuse it.
+        if witness_record.contradicts(stored) and not witness_record.is_unanimous:
+            witnesses = stored.witnesses + witness_record.all_witnesses
             addresses = dict.fromkeys(map(self.resolve_address, witnesses))
-            replies = await self.call_servers(addresses, PeekMark(), PEEK_TIMEOUT)
-            require_consistent_marks(replies.values(), stored)
+            replies = await self.call_servers(addresses, PeekWitnessRecord(), PEEK_TIMEOUT)
+            require_consistent_witness_records(replies.values(), stored)
 
     async def declare_witness_lost(self, node_id: str, stored: RootRecord) -> None:
         """Let the running servers continue without a witness. stored may be rolled back."""
         chain = await self.read_chain(stored)
-        marks = chain.marks
-        if len(marks) < 2:
-            raise UnavailableError(f"{len(marks)} servers answered, 2 are required")
+        witness_records = chain.witness_records
+        if len(witness_records) < 2:
+            raise UnavailableError(f"{len(witness_records)} servers answered, 2 are required")
         witnesses = {
             witness.node_id: witness
-            for record in (*marks.values(), stored)
+            for record in (*witness_records.values(), stored)
             for witness in record.outgoing_witnesses + record.witnesses
         }
         if node_id not in witnesses:
             raise NotFoundError(f"node {node_id!r} is not a witness")
-        if (address := self.resolve_address(witnesses[node_id])) in marks:
+        if (address := self.resolve_address(witnesses[node_id])) in witness_records:
             raise ConflictError(f"node {node_id!r} is not lost: a server answers at {address}")
         if stored.witnesses:
-            chain.require_no_later_mark(chain.follow_witnesses(stored))
-        silent_ids = [key for key in witnesses if self.resolve_address(witnesses[key]) not in marks]
+            chain.require_no_later_witness_record(chain.follow_witnesses(stored))
+        silent_ids = [
+            key for key in witnesses if self.resolve_address(witnesses[key]) not in witness_records
+        ]
         if not any(  # A witness that starts later would not know of the declaration.
             sum(item.node_id not in silent_ids for item in record.witnesses)
             >= count_majority(record.witnesses)
-            for record in (*marks.values(), stored)
+            for record in (*witness_records.values(), stored)
         ):
             other_ids = ", ".join(key for key in silent_ids if key != node_id)
             raise UnavailableError(
@@ -280,37 +305,48 @@ class WitnessClient:
                 "if its disk is lost too, and repeat the declaration"
             )
         await gather_results(
-            self._blobs.network.call(address, SkipHolder(node_id), RAISE_TIMEOUT)
-            for address in marks
+            self._blobs.network.call(address, SkipWitness(node_id), RAISE_TIMEOUT)
+            for address in witness_records
         )
 
-    async def copy_mark(
+    async def copy_witness_record(
         self, record: RootRecord, servers: list[Witness]
     ) -> dict[Witness, RootRecord]:
-        """Send a marked record to servers. Return the marks that are it or a later one."""
+        """Send an acknowledged record to servers.
+
+        Return the witness records that are it or a later one.
+        """
 
         async def send_record(server: Witness) -> RootRecord:
             with contextlib.suppress(UnavailableError):
-                return (await self._call_witness(server, record, NO_BALLOT, RAISE_TIMEOUT)).mark
+                return (
+                    await self._call_witness(server, record, NO_BALLOT, RAISE_TIMEOUT)
+                ).witness_record
             return INITIAL_RECORD
 
-        marks = zip(servers, await gather_results(map(send_record, servers)), strict=True)
-        return {server: mark for server, mark in marks if mark.rank >= record.rank}
+        witness_records = zip(servers, await gather_results(map(send_record, servers)), strict=True)
+        return {
+            server: witness_record
+            for server, witness_record in witness_records
+            if witness_record.rank >= record.rank
+        }
 
-    async def read_chain(self, stored: RootRecord) -> MarkChain:
-        """Return the marks of all known servers, and of the witnesses of stored."""
+    async def read_chain(self, stored: RootRecord) -> WitnessRecordChain:
+        """Return the witness records of all known servers, and of the witnesses of stored."""
         addresses = [server.address for server in self._blobs.server_set.servers]
         addresses += map(self.resolve_address, stored.all_witnesses + stored.members)
-        return MarkChain(await self.peek_marks(dict.fromkeys(addresses)), self.resolve_address)
+        return WitnessRecordChain(
+            await self.peek_witness_records(dict.fromkeys(addresses)), self.resolve_address
+        )
 
-    async def peek_marks(self, addresses: Iterable[str]) -> dict[str, RootRecord]:
-        """Return the stored marks of the servers that answer, by address."""
-        replies = await self.call_servers(addresses, PeekMark(), PEEK_TIMEOUT)
-        return {address: reply.mark for address, reply in replies.items()}
+    async def peek_witness_records(self, addresses: Iterable[str]) -> dict[str, RootRecord]:
+        """Return the stored witness records of the servers that answer, by address."""
+        replies = await self.call_servers(addresses, PeekWitnessRecord(), PEEK_TIMEOUT)
+        return {address: reply.witness_record for address, reply in replies.items()}
 
     async def call_servers(
-        self, addresses: Iterable[str], request: Request[MarkReply], timeout: float
-    ) -> dict[str, MarkReply]:
+        self, addresses: Iterable[str], request: Request[WitnessRecordReply], timeout: float
+    ) -> dict[str, WitnessRecordReply]:
         """Return the replies of the servers that answer, by address."""
         replies = {}
 

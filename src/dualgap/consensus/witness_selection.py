@@ -1,4 +1,4 @@
-"""Decides which servers hold the high-water mark: five if there are as many, and else three."""
+"""Decides which servers hold the witness record: five if there are as many, and else three."""
 
 from collections.abc import Iterable, Sequence
 

@@ -1,1 +1,1 @@
-"""The coordinator role: leadership, rounds and the HTTP API."""
+"""The coordinator role: leadership, and the requests that it serves."""

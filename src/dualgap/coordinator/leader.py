@@ -6,24 +6,24 @@ import functools
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.coordinator.dataset_queue import DatasetQueue
-from dualgap.coordinator.file_workers import FileWorkers
-from dualgap.coordinator.garbage_collector import GarbageCollector
-from dualgap.coordinator.identity_migration import IdentityMigration
-from dualgap.coordinator.job_queue import JobQueue
-from dualgap.coordinator.lost_job_records import remove_lost_job_records
-from dualgap.coordinator.metadata_monitor import MetadataMonitor
+from dualgap.coordinator.jobs.job_queue import JobQueue
+from dualgap.coordinator.jobs.preloader import Preloader
+from dualgap.coordinator.maintenance.file_workers import FileWorkers
+from dualgap.coordinator.maintenance.garbage_collector import GarbageCollector
+from dualgap.coordinator.maintenance.lost_job_records import remove_lost_job_records
+from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.operations import Operations
-from dualgap.coordinator.preloader import Preloader
-from dualgap.coordinator.term import TICK_SECONDS, Term
-from dualgap.coordinator.weight_migration import migrate_weights
+from dualgap.coordinator.state.term import TICK_SECONDS, Term
 from dualgap.errors import UnavailableError
+from dualgap.membership.heartbeats import Heartbeat, HeartbeatReply
+from dualgap.membership.liveness import Member
+from dualgap.migrations.identity_migration import IdentityMigration
+from dualgap.migrations.weight_migration import migrate_weights
 from dualgap.node.duplicate_nodes import require_stopped_process
 from dualgap.node.leader_link import WORKER_DISCOVERY_SECONDS
 from dualgap.protocol import api
-from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply
-from dualgap.protocol.membership import Member
+from dualgap.runtime.concurrency import gather_results, get_loop_time
 from dualgap.scheduling.throughput import SLOW_SHARE
 from dualgap.storage.maintenance import MaintenanceReport
 from dualgap.transport.calls import Access, Request
@@ -122,8 +122,8 @@ class Leader:
                 return await self._identities.hash_partitions(request.datasets)
             case api.OpenImport():
                 self._update_server_set()
-                stamp = writer.renew_import_lease(request.lease_id, request.stamp)
-                return api.ImportLease(stamp, self._server_set, self._term.context.address)
+                write_sequence = writer.renew_import_lease(request.lease_id, request.write_sequence)
+                return api.ImportLease(write_sequence, self._server_set, self._term.context.address)
             case api.CloseImport():
                 return writer.release_import_lease(request.lease_id)
             case api.DeleteModel() | api.DeleteDataset():

@@ -9,24 +9,19 @@ import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
-from dualgap.concurrency import await_with_check, gather_results, get_loop_time
+from dualgap.checkpoints.committed_state import find_manifest
 from dualgap.consensus.known_record import GetKnownRecord, KnownRecordFile
 from dualgap.consensus.lease import LeaderLease
 from dualgap.consensus.root_register import RootRegister
 from dualgap.consensus.stored_record import read_root_record
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
-from dualgap.coordinator.metadata_monitor import MetadataMonitor
-from dualgap.coordinator.reads import StateReader
-from dualgap.coordinator.resignation import ResignationMonitor
-from dualgap.coordinator.root_writer import RootWriter
-from dualgap.coordinator.term import TICK_SECONDS, BlockTableCache, Term
+from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
+from dualgap.coordinator.state.reads import StateReader
+from dualgap.coordinator.state.root_writer import RootWriter
+from dualgap.coordinator.state.term import TICK_SECONDS, BlockTableCache, Term
+from dualgap.coordinator.step_down import StepDownMonitor
 from dualgap.errors import DualgapError, UnavailableError
-from dualgap.legacy.unwitnessed_store import declare_unwitnessed_loss, migrate_unwitnessed_store
-from dualgap.node.committed_state import find_manifest
-from dualgap.node.context import NodeContext
-from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
-from dualgap.protocol import api
-from dualgap.protocol.heartbeats import (
+from dualgap.membership.heartbeats import (
     GetIdentity,
     Heartbeat,
     HeartbeatReply,
@@ -34,7 +29,12 @@ from dualgap.protocol.heartbeats import (
     NodeIdentity,
     NodeLoad,
 )
+from dualgap.migrations.unwitnessed_store import declare_unwitnessed_loss, migrate_unwitnessed_store
+from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
+from dualgap.protocol import api
 from dualgap.protocol.records import Root
+from dualgap.runtime.concurrency import await_with_check, gather_results, get_loop_time
 from dualgap.storage.disk import Disk
 from dualgap.storage.placement import GetServerSet, ServerSet
 from dualgap.transport.calls import Access, Request, Router, get_reply_decoder
@@ -95,7 +95,7 @@ class Coordinator:
         self._block_tables = BlockTableCache(self.blobs)
         self._leader: Leader | None = None
         self._metadata_monitor = MetadataMonitor(context.metadata)
-        self._resignation = ResignationMonitor(context)
+        self._step_down = StepDownMonitor(context)
         self._term_start_error = ""
         self._leader_router = Router()
         router = context.router
@@ -198,7 +198,7 @@ class Coordinator:
         while self._leader is None and lease.leader_address in useless_addresses:
             if (seconds := end_time - get_loop_time()) < 0.001:
                 return
-            await lease.holder_changes.wait_for_notification(seconds)
+            await lease.owner_changes.wait_for_notification(seconds)
 
     async def _run_elections(self) -> None:
         await self._link.joined.wait()
@@ -249,13 +249,13 @@ class Coordinator:
                 await asyncio.sleep(TICK_SECONDS)
         logger.info("term_started epoch=%d", term.writer.root.epoch)
         self._leader, self._term_start_error = Leader(term, self._metadata_monitor), ""
-        self._lease.holder_changes.notify_waiters()
+        self._lease.owner_changes.notify_waiters()
         try:
             await gather_results(
                 [
                     self._leader.run_term(),
                     self._maintain_witnesses(),
-                    self._resignation.monitor_term(term),
+                    self._step_down.monitor_term(term),
                 ]
             )
         finally:

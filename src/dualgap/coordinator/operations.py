@@ -10,11 +10,10 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.concurrency import run_blocking, start_shared_task
-from dualgap.coordinator.job_planning import write_initial_manifest
-from dualgap.coordinator.root_writer import Transition
-from dualgap.coordinator.term import Term
-from dualgap.data.specification import FeatureSpecification, merge_specifications
+from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
+from dualgap.coordinator.jobs.job_planning import write_initial_manifest
+from dualgap.coordinator.state.root_writer import Transition
+from dualgap.coordinator.state.term import Term
 from dualgap.errors import (
     ConflictError,
     InvalidInputError,
@@ -23,11 +22,9 @@ from dualgap.errors import (
     UnavailableError,
 )
 from dualgap.ingest.job_overlaps import describe_overlap
-from dualgap.node.committed_state import RECORD_TIMEOUT
-from dualgap.node.dataset_evaluation import validate_dataset
+from dualgap.operations.dataset_evaluation import validate_dataset
 from dualgap.protocol import api, transitions
 from dualgap.protocol.candidates import get_candidate_options, list_candidates
-from dualgap.protocol.planning import compute_weight_sum
 from dualgap.protocol.records import (
     Candidate,
     Dataset,
@@ -39,7 +36,10 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name, validate_options
+from dualgap.runtime.concurrency import run_blocking, start_shared_task
+from dualgap.schema.specification import FeatureSpecification, merge_specifications
 from dualgap.storage.digests import Digest
+from dualgap.training.planning import compute_weight_sum
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import decode_response, encode_error
 
@@ -146,7 +146,7 @@ class Operations:
         ordered = tuple(partitions[identity] for identity in identities)
         updated = replace(dataset, specification=specification, partitions=ordered)
         if updated != dataset:
-            await self._store_dataset(request, updated, request.stamp)
+            await self._store_dataset(request, updated, request.write_sequence)
         else:
             await self._commit_request(request, lambda root: root)
 
@@ -172,8 +172,8 @@ class Operations:
         dataset = replace(
             dataset, partitions=partitions, used_selectors=selectors | request.used_selectors
         )
-        with self._writer.hold_stamp() as stamp:
-            await self._store_dataset(request, dataset, stamp)
+        with self._writer.hold_write_sequence() as write_sequence:
+            await self._store_dataset(request, dataset, write_sequence)
 
     async def prepare_submission(self, request: api.SubmitJob) -> OverlapCheck | None:
         """Compare the rows for submit_job. Call this outside run_exclusively."""
@@ -220,9 +220,9 @@ class Operations:
             candidates = list_candidates(options, weight_sum)
             first_options = get_candidate_options(options, candidates[0])
             held_datasets = {key: root.datasets[key] for key in (*datasets, name)}
-        with self._writer.hold_stamp() as stamp:
+        with self._writer.hold_write_sequence() as write_sequence:
             head, gap = await write_initial_manifest(
-                self._term, first_options, datasets, source, stamp
+                self._term, first_options, datasets, source, write_sequence
             )
             new_job = Job(
                 replace(options, gap=gap),
@@ -237,7 +237,7 @@ class Operations:
             )
             self._term.submission_times[options.job_id] = start_time
             await self._commit_request(
-                request, lambda root: transitions.add_job(root, new_job), stamp
+                request, lambda root: transitions.add_job(root, new_job), write_sequence
             )
         logger.info("job_submitted job=%s model=%s", options.job_id, options.model)
         return new_job
@@ -263,7 +263,7 @@ class Operations:
             request,
             lambda root: transitions.add_version(root, version.model, version, now),
             version.model,
-            stamp=request.stamp,
+            write_sequence=request.write_sequence,
         )
 
     async def pin_version(self, request: api.PinVersion) -> Version:
@@ -308,14 +308,14 @@ class Operations:
             if len(finished) < MAX_UNARCHIVED_JOBS:
                 return
             jobs = finished
-        with self._writer.hold_stamp() as stamp:
-            digest = await self._put_record(JobArchive(jobs[-MAX_ARCHIVED_JOBS:]), stamp)
+        with self._writer.hold_write_sequence() as write_sequence:
+            digest = await self._put_record(JobArchive(jobs[-MAX_ARCHIVED_JOBS:]), write_sequence)
 
             def remove_jobs(root: Root) -> Root:
                 remaining = tuple(job for job in root.jobs if job not in finished)
                 return replace(root, jobs=remaining, job_archive=digest)
 
-            await self._writer.commit_change(remove_jobs, stamp)
+            await self._writer.commit_change(remove_jobs, write_sequence)
         for job in finished:
             self._term.submission_times.pop(job.options.job_id, None)
 
@@ -348,20 +348,20 @@ class Operations:
         # The last round of an active job stays in the root, because it still receives its gap.
         last_round = job.round_count - job.is_active
         rounds = transitions.sample_rounds(await self._reader.read_rounds(job), last_round)
-        with self._writer.hold_stamp() as stamp:
-            digest = await self._put_record(RoundHistory(rounds), stamp)
+        with self._writer.hold_write_sequence() as write_sequence:
+            digest = await self._put_record(RoundHistory(rounds), write_sequence)
             await self._writer.commit_change(
                 lambda root: transitions.set_history(root, job.options.job_id, digest, last_round),
-                stamp,
+                write_sequence,
             )
 
     async def _store_dataset(
-        self, request: api.AddPartitions | api.DeleteDataset, dataset: Dataset, stamp: int
+        self, request: api.AddPartitions | api.DeleteDataset, dataset: Dataset, write_sequence: int
     ) -> None:
         """Commit dataset under request's name. A dataset without partitions is removed."""
         name, datasets = request.dataset, dict(self._writer.root.datasets)
         if dataset.partitions:
-            datasets[name] = await self._put_record(dataset, stamp)
+            datasets[name] = await self._put_record(dataset, write_sequence)
         else:
             del datasets[name]
 
@@ -371,24 +371,24 @@ class Operations:
                 root if name in datasets else transitions.record_deletion(root, ("dataset", name))
             )
 
-        await self._commit_request(request, set_datasets, stamp)
+        await self._commit_request(request, set_datasets, write_sequence)
 
     async def _commit_version(
         self,
         request: api.Change[Version],
         transition: Transition,
         model: str,
-        stamp: int | None = None,
+        write_sequence: int | None = None,
     ) -> Version:
         """Commit transition, and reply with the latest version of model."""
         get_reply = functools.partial(transitions.get_version, model=model, selector="latest")
-        return get_reply(await self._commit_request(request, transition, stamp, get_reply))
+        return get_reply(await self._commit_request(request, transition, write_sequence, get_reply))
 
     async def _commit_request(
         self,
         request: api.Change[Any],
         transition: Transition,
-        stamp: int | None = None,
+        write_sequence: int | None = None,
         get_reply: Callable[[Root], object] = lambda root: None,
     ) -> Root:
         """Commit transition together with the reply to request."""
@@ -398,7 +398,7 @@ class Operations:
             body = msgspec.msgpack.encode(get_reply(updated))
             return _record_response(updated, request, REPLY, body)
 
-        return await self._writer.commit_change(apply_request, stamp)
+        return await self._writer.commit_change(apply_request, write_sequence)
 
-    async def _put_record(self, record: msgspec.Struct, stamp: int) -> Digest:
-        return await self._term.blobs.put_record(record, stamp, RECORD_TIMEOUT)
+    async def _put_record(self, record: msgspec.Struct, write_sequence: int) -> Digest:
+        return await self._term.blobs.put_record(record, write_sequence, RECORD_TIMEOUT)

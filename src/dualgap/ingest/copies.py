@@ -8,13 +8,13 @@ from collections.abc import Collection, Hashable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from dualgap.concurrency import run_blocking
-from dualgap.data.blocks import decode_block
-from dualgap.data.row_identity import RowIdentity, merge_digests, sketch_rows
-from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import MissingBlobError
 from dualgap.protocol.duplicates import get_rows_key
 from dualgap.protocol.records import BlockList, Partition
+from dualgap.rows.blocks import decode_block
+from dualgap.rows.row_identity import RowIdentity, merge_digests, sketch_rows
+from dualgap.runtime.concurrency import run_blocking
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
 
 READ_TIMEOUT = 120.0

@@ -7,17 +7,17 @@ from functools import partial
 
 import msgspec
 
-from dualgap.concurrency import get_loop_time, run_blocking
-from dualgap.data.row_identity import RowIdentity
-from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.errors import DualgapError, UnavailableError
-from dualgap.node.retries import retry_unavailable
+from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.protocol.api import AnnounceBlocks
-from dualgap.protocol.import_planning import PartitionPlan
 from dualgap.protocol.records import BlockList, BlockReference, Partition
+from dualgap.rows.row_identity import RowIdentity
+from dualgap.rows.summary import RowSummary, merge_summaries
+from dualgap.runtime.concurrency import get_loop_time, run_blocking
+from dualgap.runtime.retries import retry_unavailable
+from dualgap.runtime.tasks import CompletionQueue, TaskSet
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
-from dualgap.tasks import CompletionQueue, TaskSet
 
 PUT_TIMEOUT = 120.0
 # On a slow link, a put waits for a full window of segments.
@@ -72,7 +72,7 @@ async def write_partition(
 
     The blobs are garbage unless AddPartitions commits the result.
     """
-    is_relayed = blobs.server_set.is_relay_faster(plan.traffic_share)
+    is_relayed = blobs.server_set.is_relay_faster(plan.traffic_fraction)
     put_blob = blobs.relay_blob if is_relayed else blobs.put_blob
     copy_count = 1 if is_relayed else blobs.server_set.replica_count
     blocks: list[BlockReference] = []
@@ -102,7 +102,7 @@ async def write_partition(
             blocks.extend(segment.blocks)
             row_digests += segment.row_digests
             row_identity = segment.row_identity
-            put_segment = partial(put_blob, segment.content, plan.stamp)
+            put_segment = partial(put_blob, segment.content, plan.write_sequence)
             release = await blobs.import_window.acquire_bytes(copy_count * len(segment.content))
             put = tasks.start_task(_retry_put(blobs, put_segment))
             put.add_done_callback(release)
@@ -112,7 +112,7 @@ async def write_partition(
         while writes.pending_count:
             (await writes.pop_task()).result()
     block_list = BlockList(tuple(blocks), tuple(row_digests))
-    digest = await _retry_put(blobs, partial(blobs.put_record, block_list, plan.stamp))
+    digest = await _retry_put(blobs, partial(blobs.put_record, block_list, plan.write_sequence))
     summary = merge_summaries(summaries)
     feature_count = max(plan.source.feature_count, summary.feature_count)
     return Partition(

@@ -2,11 +2,11 @@
 
 from collections.abc import Mapping, Sequence
 
-from dualgap.concurrency import run_blocking
 from dualgap.ingest.copies import find_copies
 from dualgap.protocol.api import TEMPORARY_DATASET_PREFIX
 from dualgap.protocol.duplicates import Overlap, find_overlap, remove_duplicates
 from dualgap.protocol.records import Dataset, Partition
+from dualgap.runtime.concurrency import run_blocking
 from dualgap.storage.blob_client import BlobClient
 
 

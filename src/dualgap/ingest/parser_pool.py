@@ -14,13 +14,13 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.data.listing import FileState
-from dualgap.data.locations import parse_location
-from dualgap.data.specification import ReadOptions
 from dualgap.errors import DualgapError
+from dualgap.files.listing import FileState
+from dualgap.files.locations import parse_location
+from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.ingest.importer import Segment
-from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
+from dualgap.schema.specification import ReadOptions
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.frames import REQUEST, allocate_buffer
 from dualgap.transport.messages import decode_response

@@ -8,20 +8,20 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import numpy as np
 
-from dualgap.data.blocks import encode_block
-from dualgap.data.formats.hashing_kernels import load_hashing_kernels
-from dualgap.data.listing import list_files, require_unmoved, select_distinct_files
-from dualgap.data.locations import format_location, parse_location
-from dualgap.data.normalization import normalize_rows
-from dualgap.data.row_identity import sketch_rows
-from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import DualgapError, InvalidInputError
+from dualgap.files.listing import list_files, require_unmoved, select_distinct_files
+from dualgap.files.locations import format_location, parse_location
+from dualgap.formats.tables.hashing_kernels import load_hashing_kernels
 from dualgap.ingest.parser_pool import HEADER, DescribeFiles, ListFiles, ParseFile
 from dualgap.ingest.source_files import (
     describe_file,
     encode_file,
     inspect_file,
 )
+from dualgap.rows.blocks import encode_block
+from dualgap.rows.normalization import normalize_rows
+from dualgap.rows.row_identity import sketch_rows
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import encode_error
 

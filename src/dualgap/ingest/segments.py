@@ -5,21 +5,21 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate
 
-from dualgap.data.blocks import encode_block, split_into_blocks
-from dualgap.data.parallel import run_in_order
-from dualgap.data.readers import MAX_THREAD_COUNT
-from dualgap.data.row_identity import (
+from dualgap.formats.readers import MAX_THREAD_COUNT
+from dualgap.ingest.import_planning import PartitionPlan
+from dualgap.ingest.importer import Segment, Segments
+from dualgap.protocol.records import BlockReference
+from dualgap.rows.blocks import encode_block, split_into_blocks
+from dualgap.rows.row_identity import (
     RowIdentity,
     RowSketch,
     merge_digests,
     merge_sketches,
     sketch_rows,
 )
-from dualgap.data.rows import Rows, slice_rows
-from dualgap.data.summary import RowSummary, merge_summaries, summarize_rows
-from dualgap.ingest.importer import Segment, Segments
-from dualgap.protocol.import_planning import PartitionPlan
-from dualgap.protocol.records import BlockReference
+from dualgap.rows.sparse_rows import Rows, slice_rows
+from dualgap.rows.summary import RowSummary, merge_summaries, summarize_rows
+from dualgap.runtime.parallel import run_in_order
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import compute_digest
 

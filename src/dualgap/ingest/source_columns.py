@@ -5,10 +5,10 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from dualgap.data.column_types import unify_types
-from dualgap.data.specification import FeatureSpecification, ReadOptions, sort_column_types
 from dualgap.errors import InvalidInputError
-from dualgap.protocol.import_planning import SourceDescription
+from dualgap.ingest.import_planning import SourceDescription
+from dualgap.schema.column_types import unify_types
+from dualgap.schema.specification import FeatureSpecification, ReadOptions, sort_column_types
 
 
 def unify_descriptions(

@@ -7,31 +7,31 @@ from functools import partial
 import msgspec
 import xxhash
 
-from dualgap.data.listing import translate_errors
-from dualgap.data.locations import Location, RemotePath, format_location, parse_location
-from dualgap.data.parallel import run_in_order
-from dualgap.data.readers import (
+from dualgap.errors import InvalidInputError
+from dualgap.files.listing import translate_errors
+from dualgap.files.locations import Location, RemotePath, format_location, parse_location
+from dualgap.formats.readers import (
     MAX_THREAD_COUNT,
     describe_source,
     open_source,
     read_revision,
     read_source,
 )
-from dualgap.data.specification import (
-    DEFAULT_VECTOR_COLUMN,
-    FeatureSpecification,
-    ReadOptions,
-    require_same_specification,
-)
-from dualgap.errors import InvalidInputError
-from dualgap.ingest.importer import Segment
-from dualgap.ingest.parser_pool import ParseResult
-from dualgap.ingest.segments import encode_segments
-from dualgap.protocol.import_planning import (
+from dualgap.ingest.import_planning import (
     ColumnChoice,
     PartitionPlan,
     SourceDescription,
     SourceFile,
+)
+from dualgap.ingest.importer import Segment
+from dualgap.ingest.parser_pool import ParseResult
+from dualgap.ingest.segments import encode_segments
+from dualgap.runtime.parallel import run_in_order
+from dualgap.schema.specification import (
+    DEFAULT_VECTOR_COLUMN,
+    FeatureSpecification,
+    ReadOptions,
+    require_same_specification,
 )
 from dualgap.storage.digests import compute_digest
 

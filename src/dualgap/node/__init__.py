@@ -1,1 +1,1 @@
-"""Behavior that every role shares."""
+"""Joins a node to its cluster: identity, registration and the link to the leader."""

@@ -19,13 +19,14 @@ from typing import NamedTuple
 
 import msgspec
 
-from dualgap.concurrency import run_disk_operation
 from dualgap.consensus.root_record import RootRecord
 from dualgap.consensus.stored_record import read_root_record
 from dualgap.errors import ConflictError, ForeignClusterError, UnavailableError
 from dualgap.node.context import NodeContext
+from dualgap.runtime.concurrency import run_disk_operation
+from dualgap.runtime.tasks import Batcher
 from dualgap.storage.blob_owner import (
-    FIRST_ROOT_STAMP,
+    FIRST_ROOT_WRITE_SEQUENCE,
     OWNER_FILE_PREFIX,
     derive_owner_ids,
     list_owner_ids,
@@ -33,7 +34,6 @@ from dualgap.storage.blob_owner import (
 )
 from dualgap.storage.disk import Disk
 from dualgap.storage.record_files import create_empty_file, read_record_file, write_record_file
-from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +51,7 @@ class _ClusterRecord(msgspec.Struct, frozen=True):
 
 class ServerDisks(NamedTuple):
     blobs: Disk
-    marks: Disk
+    witness_records: Disk
 
 
 class ClusterBinding:
@@ -95,7 +95,7 @@ class ClusterBinding:
             await run_disk_operation(self._load_cluster_id, self._disks, store_id)
         await self.verify_store()
         if self._disks is not None and self._has_fixed_store:
-            await self._bind_etcd(self._disks.marks, store_id)
+            await self._bind_etcd(self._disks.witness_records, store_id)
         self._store_id = store_id
         self._update_tag()
         if verify_disks is not None:
@@ -132,13 +132,19 @@ class ClusterBinding:
                 f"cluster_tag={network.cluster_tag}, the request has {cluster_tag!r:.80}"
             )
 
-    def admit_write(self, stamp: int) -> None:
-        """Raise UnavailableError if a blob with stamp would have no owner after a restart."""
-        if stamp > FIRST_ROOT_STAMP and not self._is_id_durable and self._proven_ids is None:
+    def admit_write(self, write_sequence: int) -> None:
+        """Raise UnavailableError if a blob with write_sequence would have no owner after a
+        restart.
+        """
+        if (
+            write_sequence > FIRST_ROOT_WRITE_SEQUENCE
+            and not self._is_id_durable
+            and self._proven_ids is None
+        ):
             raise UnavailableError(f"node {self._context.node_id} has not stored its cluster id")
 
     def _load_cluster_id(self, disks: ServerDisks, store_id: str) -> None:
-        record = read_record_file(disks.marks, CLUSTER_FILE, _ClusterRecord)
+        record = read_record_file(disks.witness_records, CLUSTER_FILE, _ClusterRecord)
         owner_ids = list_owner_ids(disks.blobs)
         cluster_ids = sorted(owner_ids | {record.cluster_id} if record else owner_ids)
         if len(cluster_ids) > 1:
@@ -151,7 +157,7 @@ class ClusterBinding:
             return
         self.cluster_id, self._is_id_durable = cluster_ids[0], True
         self._is_save_pending = not (record and owner_ids)
-        # The server's mark would fork its cluster into the other store, if that is empty.
+        # The server's witness record would fork its cluster into the other store, if that is empty.
         if record and self._has_fixed_store and record.store_id != store_id:
             raise self._create_store_error()
 
@@ -204,14 +210,16 @@ class ClusterBinding:
     def _accepts_store(self, stored: RootRecord) -> bool:
         if stored.cluster_id:
             return self._accepts_id(stored.cluster_id)
-        return bool(self.cluster_id)  # The high-water mark can restore the id.
+        return bool(self.cluster_id)  # The witness record can restore the id.
 
     async def _save_cluster_id(self) -> None:
         """After a failure the next request tries again: a full server must still delete blobs."""
         if self._disks is not None and self._is_save_pending:
             record = _ClusterRecord(self.cluster_id, self._store_id)
             try:
-                await run_disk_operation(write_record_file, self._disks.marks, CLUSTER_FILE, record)
+                await run_disk_operation(
+                    write_record_file, self._disks.witness_records, CLUSTER_FILE, record
+                )
                 await run_disk_operation(write_owner_file, self._disks.blobs, self.cluster_id)
                 self._is_id_durable, self._is_save_pending = True, False
             except OSError as error:

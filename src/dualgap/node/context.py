@@ -5,8 +5,8 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from dualgap.concurrency import get_loop_time
 from dualgap.consensus.metadata import MetadataStore
+from dualgap.runtime.concurrency import get_loop_time
 from dualgap.transport.calls import Network, Router
 
 

@@ -1,8 +1,8 @@
 """Refuses a second process with the id of a running node, such as one on a copied directory."""
 
 from dualgap.errors import CallTimeoutError, ConflictError, ProtocolVersionError, UnavailableError
+from dualgap.membership.heartbeats import GetIdentity, NodeIdentity
 from dualgap.node.context import NodeContext
-from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
 
 PROBE_TIMEOUT = 0.5
 

@@ -10,7 +10,6 @@ from typing import TypeVar
 import msgspec
 from xxhash import xxh32_intdigest
 
-from dualgap.concurrency import Notifier, gather_results, get_loop_time
 from dualgap.consensus.known_record import KnownRecords, query_known_records
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.errors import (
@@ -23,13 +22,7 @@ from dualgap.errors import (
     ProtocolVersionError,
     UnavailableError,
 )
-from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
-from dualgap.node.context import NodeContext
-from dualgap.node.duplicate_nodes import require_stopped_process
-from dualgap.node.reachability import count_reachable_nodes
-from dualgap.node.readiness import CheckReadiness, require_ready_role
-from dualgap.protocol.api import Role
-from dualgap.protocol.heartbeats import (
+from dualgap.membership.heartbeats import (
     MIN_HEARTBEAT_SECONDS,
     CountReachableNodes,
     GetIdentity,
@@ -38,6 +31,13 @@ from dualgap.protocol.heartbeats import (
     NodeIdentity,
     NodeLoad,
 )
+from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
+from dualgap.node.context import NodeContext
+from dualgap.node.duplicate_nodes import require_stopped_process
+from dualgap.node.reachability import count_reachable_nodes
+from dualgap.node.readiness import CheckReadiness, require_ready_role
+from dualgap.protocol.api import Role
+from dualgap.runtime.concurrency import Notifier, gather_results, get_loop_time
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.transport.calls import Access, Request
@@ -56,9 +56,10 @@ DISCOVERY_BACKOFF_FACTOR, MAX_DISCOVERY_SECONDS = 15, 20.0
 REDIRECT_BACKOFF_FACTOR, MAX_REDIRECT_SECONDS = 5, 0.6
 REGISTRATION_SECONDS = 10.0
 JOIN_WARNING_SECONDS = 5.0
-# A node that cannot join waits this share of the time since its start, within the limits. A cluster
-# then starts quickly, and a store that returns after an outage is not overloaded by the workers.
-JOIN_BACKOFF_SHARE = 0.2
+# A node that cannot join waits this fraction of the time since its start, within the limits. A
+# cluster then starts quickly, and a store that returns after an outage is not overloaded by the
+# workers.
+JOIN_BACKOFF_FRACTION = 0.2
 MIN_JOIN_DELAY_SECONDS, MAX_JOIN_DELAY_SECONDS, MAX_WORKER_JOIN_DELAY_SECONDS = 0.04, 0.3, 8.0
 REGISTRATION_PREFIX = "nodes/"
 # A node releases a job's memory when no job is active and it has had no work for this long.
@@ -195,8 +196,9 @@ class LeaderLink:
         """verify_disks precedes the first admitted request, and verify_history any heartbeat."""
 
         async def join_cluster() -> None:
-            # verify_history may wait for a leader that needs this server's mark. Each attempt
-            # registers again, because a rollback can erase the registration during that wait.
+            # verify_history may wait for a leader that needs this server's witness record. Each
+            # attempt registers again, because a rollback can erase the registration during that
+            # wait.
             await self._find_coordinator()
             if verify_history:
                 await verify_history()
@@ -234,7 +236,9 @@ class LeaderLink:
                 if get_loop_time() >= warning_time:
                     logger.warning("join_delayed error=%r", str(error))
                     warning_time = get_loop_time() + JOIN_WARNING_SECONDS
-            delay = max(MIN_JOIN_DELAY_SECONDS, JOIN_BACKOFF_SHARE * (get_loop_time() - start_time))
+            delay = max(
+                MIN_JOIN_DELAY_SECONDS, JOIN_BACKOFF_FRACTION * (get_loop_time() - start_time)
+            )
             await asyncio.sleep(min(max_delay, delay) * (1 - self._jitter / 2))
 
     async def _find_coordinator(self) -> None:

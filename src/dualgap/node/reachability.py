@@ -3,9 +3,9 @@
 import contextlib
 from collections.abc import Sequence
 
-from dualgap.concurrency import gather_results
 from dualgap.errors import UnavailableError
-from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
+from dualgap.membership.heartbeats import GetIdentity, NodeIdentity
+from dualgap.runtime.concurrency import gather_results
 from dualgap.transport.calls import Network
 
 

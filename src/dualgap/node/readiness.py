@@ -1,7 +1,7 @@
 """Decides whether a node has resumed its duties, so that the next one may be restarted."""
 
 from dualgap.consensus.metadata import count_voters
-from dualgap.consensus.root_record import RaiseMark
+from dualgap.consensus.root_record import StoreWitnessRecord
 from dualgap.consensus.stored_record import read_root_record
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
@@ -34,4 +34,4 @@ async def require_ready_role(context: NodeContext, role: Role, server_set: Serve
         context.node_id == item.node_id or context.address == item.address
         for item in record.witnesses
     ):
-        await network.call(context.address, RaiseMark(record), READINESS_TIMEOUT)
+        await network.call(context.address, StoreWitnessRecord(record), READINESS_TIMEOUT)

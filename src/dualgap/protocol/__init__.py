@@ -1,1 +1,1 @@
-"""Messages, stored records and state machines. No module here performs I/O or reads a clock."""
+"""The catalog's stored records, the clients' requests, and the root's transitions."""

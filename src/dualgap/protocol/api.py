@@ -4,8 +4,6 @@ from typing import Literal
 
 import msgspec
 
-from dualgap.data.specification import FeatureSpecification
-from dualgap.data.summary import RowSummary
 from dualgap.protocol.records import (
     BlockReference,
     Dataset,
@@ -15,6 +13,8 @@ from dualgap.protocol.records import (
     RoundRecord,
     Version,
 )
+from dualgap.rows.summary import RowSummary
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Reply, Request
 
@@ -135,20 +135,21 @@ class DeclareServerLost(Request[None], frozen=True):
 
 
 class ImportLease(msgspec.Struct, frozen=True):
-    stamp: int
+    write_sequence: int = msgspec.field(name="stamp")
     server_set: ServerSet
     leader_address: str
 
 
 class OpenImport(Request[ImportLease], frozen=True):
-    """Protect blobs written with the returned stamp for IMPORT_LEASE_SECONDS.
+    """Protect blobs written with the returned write sequence for IMPORT_LEASE_SECONDS.
 
-    Repeat the request with that stamp every few seconds to renew it, also with a new leader. If
-    the reply has another stamp, the lease had expired and uncommitted blobs must be written again.
+    Repeat the request with that write sequence every few seconds to renew it, also with a new
+    leader. If the reply has another write sequence, the lease had expired and uncommitted blobs
+    must be written again.
     """
 
     lease_id: str
-    stamp: int | None = None
+    write_sequence: int | None = msgspec.field(default=None, name="stamp")
 
 
 class AnnounceBlocks(Request[None], frozen=True):
@@ -170,7 +171,9 @@ class CloseImport(Request[None], frozen=True):
 
 
 class AddPartitions(Change[None], frozen=True):
-    """Add partitions, or update those with their identities. New blobs were put with stamp.
+    """Add partitions, or update those with their identities.
+
+    New blobs were put with write_sequence.
 
     With identities, the dataset then has only those partitions, in that order.
     """
@@ -178,7 +181,7 @@ class AddPartitions(Change[None], frozen=True):
     dataset: str
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
-    stamp: int
+    write_sequence: int = msgspec.field(name="stamp")
     identities: tuple[str, ...] | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
@@ -297,10 +300,10 @@ class PromoteVersion(Change[Version], frozen=True):
 
 
 class AddVersion(Change[Version], frozen=True):
-    """Publish version under its model's next number. Its weights were put with stamp."""
+    """Publish version under its model's next number. Its weights were put with write_sequence."""
 
     version: Version
-    stamp: int
+    write_sequence: int = msgspec.field(name="stamp")
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("model", self.version.model)]

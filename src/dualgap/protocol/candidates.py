@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from dualgap.data.objective import resolve_objective
+from dualgap.model.objective import resolve_objective
 from dualgap.protocol.records import Candidate, Job, JobOptions
 
 

@@ -86,30 +86,32 @@ def decide_import(
     # Each earlier partition has a successor among the listed ones, stays, or is deleted.
     earlier = [part for part in stored if part.summary.row_count]
     successors = {
-        part.identity: holder for part in earlier if (holder := relations.find_holder(part, listed))
+        part.identity: superset
+        for part in earlier
+        if (superset := relations.find_superset(part, listed))
     }
     continued = set(successors.values())
     kept: dict[str, Partition] = {}
     for part in (part for part in earlier if part.identity not in successors):
         if rules.overwrite and (rewritten := path_index.find_files(part)):
-            if holder := relations.find_holder(rewritten[0], listed.keys() - continued):
-                successors[part.identity] = holder
+            if superset := relations.find_superset(rewritten[0], listed.keys() - continued):
+                successors[part.identity] = superset
         elif not rules.replace or (rules.missing != "delete" and is_inside(part, named_paths)):
             kept[part.identity] = part
     if rules.replace and kept and rules.missing is None:
         raise ConflictError(_describe_missing(list(kept.values()), path_index))
 
     # A file adds nothing if a partition that stays has its rows.
-    holders = {key: relations.find_holder(part, kept) for key, part in listed.items()}
-    listed = {key: part for key, part in listed.items() if not holders[key]}
-    skipped = set(filter(None, holders.values()))
+    supersets = {key: relations.find_superset(part, kept) for key, part in listed.items()}
+    listed = {key: part for key, part in listed.items() if not supersets[key]}
+    skipped = set(filter(None, supersets.values()))
     new = {key: part for key, part in listed.items() if key not in continued}
     for key, part in kept.items():
         others = [
-            file for file in path_index.find_files(part) if not relations.find_holder(file, [key])
+            file for file in path_index.find_files(part) if not relations.find_superset(file, [key])
         ]
         for file in others if not (rules.replace or rules.append) else ():
-            if relations.find_holder(file, new):
+            if relations.find_superset(file, new):
                 raise ConflictError(_describe_rewrite(file, part))
         kept[key] = _release_paths(part, [file for file in others if file.summary.row_count])
 
@@ -166,22 +168,22 @@ class _RowRelations:
                 self.originals[longer.identity]
             )
 
-    def find_holder(self, partition: Partition, identities: Collection[str]) -> str | None:
+    def find_superset(self, partition: Partition, identities: Collection[str]) -> str | None:
         """Return the longest among identities that has all rows of partition."""
         if not partition.summary.row_count:
             return None
-        holder, pending, visited = None, [self.originals[partition.identity]], set[str]()
+        superset, pending, visited = None, [self.originals[partition.identity]], set[str]()
         for candidate in pending:
             if candidate.identity not in visited:
                 visited.add(candidate.identity)
                 pending += self._longer.get(candidate.identity, ())
                 if candidate.identity in identities and (
-                    not holder or holder.summary.row_count <= candidate.summary.row_count
+                    not superset or superset.summary.row_count <= candidate.summary.row_count
                 ):
-                    holder = candidate
-        if holder:
-            require_same_sampling_rate(partition.name, partition.negative_sampling_rate, holder)
-        return holder.identity if holder else None
+                    superset = candidate
+        if superset:
+            require_same_sampling_rate(partition.name, partition.negative_sampling_rate, superset)
+        return superset.identity if superset else None
 
 
 class _PathIndex:
@@ -213,7 +215,9 @@ def _merge_copies(files: Sequence[Partition], relations: _RowRelations) -> dict[
         paths = distinct[original.identity].paths if original.identity in distinct else ()
         distinct[original.identity] = replace(original, paths=paths + file.paths or original.paths)
     return {
-        key: part for key, part in distinct.items() if relations.find_holder(part, distinct) == key
+        key: part
+        for key, part in distinct.items()
+        if relations.find_superset(part, distinct) == key
     }
 
 

@@ -4,13 +4,13 @@ from typing import ClassVar, Literal
 
 import msgspec
 
-from dualgap.data.objective import Loss
-from dualgap.data.row_identity import RowIdentity
-from dualgap.data.specification import FeatureSpecification
-from dualgap.data.summary import RowSummary
+from dualgap.model.objective import Loss
 from dualgap.protocol.default_gap import NOMINAL_GAP
+from dualgap.rows.row_identity import RowIdentity
+from dualgap.rows.summary import RowSummary
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobRange
-from dualgap.storage.blob_messages import ProtectedStamps
+from dualgap.storage.blob_messages import ProtectedWriteSequences
 from dualgap.storage.digests import Digest, compute_digest
 
 JobState = Literal["queued", "running", "certified", "failed", "cancelled"]
@@ -209,7 +209,7 @@ class Job(msgspec.Struct, frozen=True):
     options.gap is never None. has_default_gap is true if it was submitted as None.
     partition_digests hashes the partitions that each of its datasets had at submission.
     round_sequence is that of the root before its last round, and orders jobs without a clock.
-    withheld_gap is that of the last evaluated model, if that has diverged and so has no version.
+    unpublished_gap is that of the last evaluated model, if that has diverged and so has no version.
     is_dual_bound_stale means that evaluated_version precedes a cold restart or recomputed sums.
     unevaluated_model_count counts the consecutive partly evaluated models that precede head.
 
@@ -237,7 +237,7 @@ class Job(msgspec.Struct, frozen=True):
     is_validating: bool = False
     partition_digests: dict[str, str] = {}
     round_sequence: int = 0
-    withheld_gap: float | None = None
+    unpublished_gap: float | None = msgspec.field(default=None, name="withheld_gap")
     is_dual_bound_stale: bool = False
     unevaluated_model_count: int = 0
 
@@ -246,7 +246,9 @@ class Job(msgspec.Struct, frozen=True):
         return None if self.is_dual_bound_stale else self.evaluated_version
 
     def get_last_gap(self) -> float | None:
-        return self.withheld_gap or (self.evaluated_version.gap if self.evaluated_version else None)
+        return self.unpublished_gap or (
+            self.evaluated_version.gap if self.evaluated_version else None
+        )
 
     @property
     def candidate_index(self) -> int:
@@ -292,8 +294,8 @@ class Root(msgspec.Struct, frozen=True):
     """Blob: all mutable state. Each leader increments epoch, and each change sequence.
 
     leader makes the roots of two candidates differ, so that only one sees its swap succeed.
-    Unreferenced blobs without one of protected_stamps may be deleted at any time. jobs is in
-    submission order. responses holds the kind and body of recent responses by request id, and
+    Unreferenced blobs without one of protected_write_sequences may be deleted at any time. jobs is
+    in submission order. responses holds the kind and body of recent responses by request id, and
     forgotten_response_count older ones have been removed from it.
 
     name_response_counts maps the hash of a name to the response count after its last change. For
@@ -309,7 +311,7 @@ class Root(msgspec.Struct, frozen=True):
     sequence: int = 0
     epoch: int = 0
     leader: str = ""
-    horizon: int = 0
+    gc_watermark: int = msgspec.field(default=0, name="horizon")
     datasets: dict[str, Digest] = {}
     models: dict[str, ModelRecord] = {}
     jobs: tuple[Job, ...] = ()
@@ -321,12 +323,14 @@ class Root(msgspec.Struct, frozen=True):
     forgotten_name_bound: int | None = None
     deleted_names: tuple[int, ...] = ()
     file_workers: tuple[str, ...] = ()
-    leased_stamps: tuple[int, ...] = ()
+    leased_write_sequences: tuple[int, ...] = msgspec.field(default=(), name="leased_stamps")
     servers: tuple[tuple[str, str, str], ...] = ()
     coordinators: tuple[str, ...] = ()
     workers: tuple[str, ...] = ()
 
     @property
-    def protected_stamps(self) -> ProtectedStamps:
-        """Those from horizon on, and leased_stamps, which belong to older open imports."""
-        return ProtectedStamps(self.horizon, self.leased_stamps)
+    def protected_write_sequences(self) -> ProtectedWriteSequences:
+        """Those from gc_watermark on, and leased_write_sequences, which belong to older open
+        imports.
+        """
+        return ProtectedWriteSequences(self.gc_watermark, self.leased_write_sequences)

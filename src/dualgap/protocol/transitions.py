@@ -11,7 +11,7 @@ from xxhash import xxh32_intdigest
 from dualgap.errors import (
     CollectedError,
     ConflictError,
-    ExpiredStampError,
+    ExpiredWriteSequenceError,
     ForgottenRequestError,
     NotFoundError,
     StaleRequestError,
@@ -40,11 +40,12 @@ RETAINED_RESPONSE_BYTES = 7000
 RETAINED_NAME_COUNT = 256
 
 
-def validate_stamp(root: Root, stamp: int) -> None:
+def validate_write_sequence(root: Root, write_sequence: int) -> None:
     """Refuse to reference blobs that garbage collection may already have deleted."""
-    if stamp not in root.protected_stamps:
-        raise ExpiredStampError(
-            f"blobs with stamp={stamp} expired before their commit (horizon={root.horizon}); retry"
+    if write_sequence not in root.protected_write_sequences:
+        raise ExpiredWriteSequenceError(
+            f"blobs with write_sequence={write_sequence} expired before their "
+            f"commit (gc_watermark={root.gc_watermark}); retry"
         )
 
 
@@ -219,7 +220,7 @@ def get_job_at(root: Root, job_id: str, head: Digest, is_validating: bool = Fals
     return job
 
 
-def is_head_withheld(job: Job) -> bool:
+def is_head_unpublished(job: Job) -> bool:
     """Tell whether the head is a version that gets its number only after its evaluation."""
     return not job.candidates and any(
         record.version is not None
@@ -229,7 +230,7 @@ def is_head_withheld(job: Job) -> bool:
 
 
 def publish_head(root: Root, job_id: str, head: Digest) -> Root:
-    """Give a withheld head the next number of the job's model."""
+    """Give an unpublished head the next number of the job's model."""
     job = get_job_at(root, job_id, head)
     *records, record = job.recent_rounds
     assert record.version is not None
@@ -250,11 +251,11 @@ def record_evaluation(
     if bounds is not None and record.version is not None and record.version.manifest == head:
         version = _add_bounds(record.version, bounds, job.get_dual_bound_version())
         record = replace(record, version=version)
-        if is_head_withheld(job):
-            job = replace(job, withheld_gap=version.gap)
+        if is_head_unpublished(job):
+            job = replace(job, unpublished_gap=version.gap)
         else:
             job = replace(
-                job, withheld_gap=None, evaluated_version=version, is_dual_bound_stale=False
+                job, unpublished_gap=None, evaluated_version=version, is_dual_bound_stale=False
             )
         root = _store_version(root, version)
     return replace_job(root, replace(job, recent_rounds=(*job.recent_rounds[:-1], record)))
@@ -274,7 +275,7 @@ def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: Ro
         record = replace(record, round=job.round_count + 1, version=version)
     if record.version is not None:
         root = _store_version(root, record.version)
-    is_base_unevaluated = is_head_withheld(job) and record.unevaluated_block_count
+    is_base_unevaluated = is_head_unpublished(job) and record.unevaluated_block_count
     job = replace(
         job,
         state="running",

@@ -7,10 +7,10 @@ from typing import Any
 
 import msgspec
 
-from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.candidates import list_candidates
 from dualgap.protocol.records import JobOptions
+from dualgap.schema.limits import MAX_FEATURE_COUNT
 
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+=@-]{0,127}")
 # The integers of Python and JSON are unbounded, but those of messages and records are not.

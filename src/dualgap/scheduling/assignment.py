@@ -6,7 +6,6 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from dualgap.protocol.block_table import BlockTable
 from dualgap.scheduling.stripes import (
     GOLDEN_RATIO,
     Floats,
@@ -16,6 +15,7 @@ from dualgap.scheduling.stripes import (
     interleave_indices,
     sum_preceding,
 )
+from dualgap.training.block_table import BlockTable
 
 Flags = NDArray[np.bool_]
 NO_WORKER = 0
@@ -43,10 +43,13 @@ class BlockAssignment:
         self._order = interleave_indices(len(table))
         self._is_active = np.ones(len(table), bool)
         self._worker_indices = {"": NO_WORKER}
-        # Each holds a worker index for each block. A holder has the block but does not own it.
-        self._owners, self._targets, self._loaders, self._holders = np.zeros((4, len(table)), int)
+        # Each holds a worker index for each block. A caching worker has the block but does not own
+        # it.
+        self._owners, self._targets, self._loaders, self._caching_workers = np.zeros(
+            (4, len(table)), int
+        )
         for worker_id, block_ids in cached_blocks:
-            self._holders[np.asarray(block_ids, int)] = self._get_index(worker_id)
+            self._caching_workers[np.asarray(block_ids, int)] = self._get_index(worker_id)
 
     @cached_property
     def owned_blocks(self) -> dict[str, tuple[int, ...]]:
@@ -82,7 +85,7 @@ class BlockAssignment:
         ids = ids[self._owners[ids] != index]
         if (is_unowned := self._owners[ids] == NO_WORKER).any():
             ids = ids[is_unowned]
-        if is_unowned.any() and (is_cached := self._holders[ids] == index).any():
+        if is_unowned.any() and (is_cached := self._caching_workers[ids] == index).any():
             ids = ids[is_cached]
         else:
             ids = ids[interleave_indices(len(ids))]
@@ -141,8 +144,8 @@ class BlockAssignment:
         if not is_unowned.any():
             return self._balance_targets(self._is_active, weights, BALANCE_TOLERANCE)
         is_waiting = is_unowned & (self._loaders == NO_WORKER)
-        is_cached = is_waiting & (weights[self._holders] > 0)
-        self._targets[is_cached] = self._holders[is_cached]
+        is_cached = is_waiting & (weights[self._caching_workers] > 0)
+        self._targets[is_cached] = self._caching_workers[is_cached]
         self._balance_targets(is_waiting & ~is_cached, weights, LOAD_TOLERANCE)
 
     def spread_blocks(self, block_ids: ArrayLike, shares: Mapping[str, float]) -> None:
@@ -177,11 +180,13 @@ class BlockAssignment:
         # A worker above its quota releases the blocks that are cheapest to move, and then those of
         # the partitions of which it has the largest fraction.
         partitions = self._table.partition_indices[ids]
-        holders = np.where((owners != targets) & (owners != NO_WORKER), owners, self._holders[ids])
-        is_cheap = (owners != targets) | (deficits > margins)[holders]
+        caching_workers = np.where(
+            (owners != targets) & (owners != NO_WORKER), owners, self._caching_workers[ids]
+        )
+        is_cheap = (owners != targets) | (deficits > margins)[caching_workers]
         order = np.argsort(compute_positions(partitions, targets) + is_cheap)
         new_targets = np.zeros_like(targets)
-        for candidates in (targets, holders):
+        for candidates in (targets, caching_workers):
             indices = order[new_targets[order] == NO_WORKER]
             workers, sizes = candidates[indices], costs[indices]
             fits = sum_preceding(workers, sizes) + sizes * roundings[workers] < quotas[workers]
@@ -195,7 +200,7 @@ class BlockAssignment:
         self._targets[ids] = new_targets
 
     def _set_owners(self, block_ids: Integers, index: int) -> None:
-        self._holders[block_ids], self._owners[block_ids] = self._owners[block_ids], index
+        self._caching_workers[block_ids], self._owners[block_ids] = self._owners[block_ids], index
         self.__dict__.pop("owned_blocks", None)
 
     def _find_unowned(self) -> Flags:

@@ -5,10 +5,10 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from dualgap.protocol.block_table import ABSENT_BLOCK, BlockTable
-from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.scheduling.stripes import Integers
 from dualgap.scheduling.throughput import Throughput
+from dualgap.training.block_table import ABSENT_BLOCK, BlockTable
 
 
 class WorkerHistory:

@@ -19,10 +19,10 @@ INITIAL_NOISE = 0.55
 # A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
 MIN_SHARE, MAX_SHARE = 0.25, 1.3
 SLOW_SHARE = 0.5
-# Workers without a share get TRIAL_SHARE once their idle time amounts to IDLE_ROUNDS of all others.
-IDLE_ROUNDS, TRIAL_SHARE, MIN_SPEED = 4, 0.3, 1e-3
+# Workers without a share get PROBE_SHARE once their idle time amounts to IDLE_ROUNDS of all others.
+IDLE_ROUNDS, PROBE_SHARE, MIN_SPEED = 4, 0.3, 1e-3
 # One missed attempt does not measure a speed. MISSED_SPEED marks such a worker, also for later
-# leaders, and its trial comes after at most MISSED_IDLE_ROUNDS.
+# leaders, and its probe comes after at most MISSED_IDLE_ROUNDS.
 MISSED_IDLE_ROUNDS, MISSED_SPEED = 6, 2e-3
 # Loads compete with an import and with each other, so only a large difference is the worker's own.
 LOAD_NOISE_FACTOR = 3.0
@@ -53,7 +53,7 @@ class Throughput:
     def restore_speed(self, worker_id: str, speed: float) -> None:
         """Adopt a result of an earlier leader's get_speed."""
         self.reset_speed(worker_id, speed)
-        if speed > TRIAL_SHARE:
+        if speed > PROBE_SHARE:
             self._samples[worker_id].extend([math.log(speed)] * MAX_SAMPLE_COUNT)
 
     def compute_shares(self, worker_ids: Collection[str]) -> dict[str, float]:
@@ -93,21 +93,21 @@ class Throughput:
         # The median difference of two normal samples is 0.95 standard deviations.
         self._noise = (self._noise + statistics.median_high(changes or [self._noise])) / 2
         for worker_id in seconds:
-            # One sample ends a trial, whatever the noise.
-            noise = 0.0 if self._speeds.get(worker_id) == TRIAL_SHARE else self._noise
+            # One sample ends a probe, whatever the noise.
+            noise = 0.0 if self._speeds.get(worker_id) == PROBE_SHARE else self._noise
             self._speeds[worker_id] = estimate_speed(self._samples[worker_id], noise)
-        idle_ids = [key for key in self._speeds.keys() - seconds if self._speeds[key] < TRIAL_SHARE]
+        idle_ids = [key for key in self._speeds.keys() - seconds if self._speeds[key] < PROBE_SHARE]
         for worker_id in idle_ids:
             self._idle_counts[worker_id] += len(idle_ids)
             limit = IDLE_ROUNDS * len(seconds)
             if self._speeds[worker_id] == MISSED_SPEED:
                 limit = min(limit, MISSED_IDLE_ROUNDS * len(idle_ids))
             if self._idle_counts[worker_id] >= limit:
-                self.reset_speed(worker_id, TRIAL_SHARE)
+                self.reset_speed(worker_id, PROBE_SHARE)
 
     def record_missed_attempt(self, worker_id: str) -> None:
-        """A worker that was already slow or in a trial gets no early trial."""
-        was_slow = self._speeds.get(worker_id, 1.0) <= TRIAL_SHARE
+        """A worker that was already slow or in a probe gets no early probe."""
+        was_slow = self._speeds.get(worker_id, 1.0) <= PROBE_SHARE
         self.reset_speed(worker_id, MIN_SPEED if was_slow else MISSED_SPEED)
 
     def reset_speed(self, worker_id: str, speed: float) -> None:

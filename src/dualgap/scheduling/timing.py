@@ -5,9 +5,9 @@ import statistics
 from collections import deque
 from collections.abc import Hashable, Iterable, Sequence
 
-from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
-from dualgap.protocol.messages import WorkerResult
+from dualgap.membership.liveness import IDLE_ABSENCE_SECONDS
 from dualgap.scheduling.throughput import NOISE_SECONDS
+from dualgap.training.messages import WorkerResult
 
 MIN_DEADLINE_SECONDS = 1.0
 ROUNDS_PER_DEADLINE = 3

@@ -3,16 +3,16 @@
 import asyncio
 import contextlib
 
-from dualgap.concurrency import run_blocking
-from dualgap.data.model_file import encode_model
+from dualgap.checkpoints.stored_models import read_model, read_weight_index, reject_retained_version
 from dualgap.errors import CollectedError, MissingBlobError
+from dualgap.model.model_file import encode_model
 from dualgap.node.leader_link import LeaderLink
-from dualgap.node.stored_models import read_model, read_weight_index, reject_retained_version
 from dualgap.protocol.api import GetVersion, ListVersions
-from dualgap.protocol.memory import require_memory
 from dualgap.protocol.records import Version
+from dualgap.runtime.concurrency import run_blocking
+from dualgap.runtime.tasks import TaskCache
 from dualgap.storage.digests import Digest, compute_digest
-from dualgap.tasks import TaskCache
+from dualgap.training.memory import require_memory
 
 CACHED_FILE_COUNT = 2
 # A float64 in the model and in each cached file.

@@ -1,4 +1,4 @@
-"""The server: stores blobs, may hold the high-water mark, and hosts the shards sent to it."""
+"""The server: stores blobs, may hold the witness record, and hosts the shards sent to it."""
 
 import asyncio
 import contextlib
@@ -6,18 +6,25 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
-from dualgap.concurrency import gather_results
+from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
 from dualgap.consensus.witness import WitnessService
 from dualgap.errors import MemoryFullError, UnavailableError
-from dualgap.legacy.unwitnessed_store import verify_unwitnessed_server
+from dualgap.membership.heartbeats import AttemptId, NodeLoad
+from dualgap.migrations.unwitnessed_store import verify_unwitnessed_server
 from dualgap.node.cluster_binding import ServerDisks
-from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import REGISTRATION_SECONDS, LeaderLink
-from dualgap.protocol.heartbeats import AttemptId, NodeLoad
-from dualgap.protocol.manifest import Plan
-from dualgap.protocol.memory import estimate_shard_bytes, require_memory
-from dualgap.protocol.messages import (
+from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.tasks import TaskCache
+from dualgap.server.model_files import ModelFiles
+from dualgap.server.shard_host import ShardHost, StoredState
+from dualgap.solver.parameters import ShardReduction
+from dualgap.storage.blob_service import BlobService
+from dualgap.storage.digests import Digest
+from dualgap.storage.disk import Disk
+from dualgap.training.manifest import Plan
+from dualgap.training.memory import estimate_shard_bytes, require_memory
+from dualgap.training.messages import (
     ApplyStep,
     PullModel,
     PullParts,
@@ -26,22 +33,15 @@ from dualgap.protocol.messages import (
     StoredShard,
     SumUpdates,
 )
-from dualgap.server.model_files import ModelFiles
-from dualgap.server.shard_host import ShardHost, StoredState
-from dualgap.solver.parameters import ShardReduction
-from dualgap.storage.blob_service import BlobService
-from dualgap.storage.digests import Digest
-from dualgap.storage.disk import Disk
-from dualgap.tasks import TaskCache
 
 _Handler = Callable[[Any], Awaitable[Any]]
 
 
 class Server:
-    def __init__(self, context: NodeContext, blob_disk: Disk, mark_disk: Disk) -> None:
+    def __init__(self, context: NodeContext, blob_disk: Disk, witness_record_disk: Disk) -> None:
         self._context = context
         self._disk = blob_disk
-        self._disks = disks = ServerDisks(blob_disk, mark_disk)
+        self._disks = disks = ServerDisks(blob_disk, witness_record_disk)
         self._link = LeaderLink(context, "server", self._get_load, disks)
         self.binding = self._link.binding
         self.blobs = self._link.blobs
@@ -51,8 +51,8 @@ class Server:
         self._witness_service = WitnessService(
             context.node_id,
             context.incarnation,
-            # Without replicas, the mark also proves that the packs beside it are current.
-            mark_disk if context.metadata.replica_count > 1 else blob_disk,
+            # Without replicas, the witness record also proves that the packs beside it are current.
+            witness_record_disk if context.metadata.replica_count > 1 else blob_disk,
             context.router,
             context.metadata,
             self._link.blobs,

@@ -4,21 +4,12 @@ import asyncio
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import Notifier, gather_results, run_blocking, start_shared_task
+from dualgap.checkpoints.committed_state import read_shard, read_shard_weights
 from dualgap.errors import UnavailableError
-from dualgap.node.committed_state import read_shard, read_shard_weights
+from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
-from dualgap.protocol.heartbeats import AttemptId
-from dualgap.protocol.manifest import Plan, ShardParts
-from dualgap.protocol.messages import (
-    ApplyStep,
-    PullModel,
-    PullParts,
-    PushUpdate,
-    ShardReference,
-    StoredShard,
-    SumUpdates,
-)
+from dualgap.runtime.concurrency import Notifier, gather_results, run_blocking, start_shared_task
+from dualgap.runtime.tasks import TaskCache
 from dualgap.server.staged_updates import StagedUpdates
 from dualgap.solver.parameters import ShardReduction
 from dualgap.solver.shard.state import (
@@ -31,7 +22,16 @@ from dualgap.solver.shard.state import (
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Buffer, Digest, compute_digest
-from dualgap.tasks import TaskCache
+from dualgap.training.manifest import Plan, ShardParts
+from dualgap.training.messages import (
+    ApplyStep,
+    PullModel,
+    PullParts,
+    PushUpdate,
+    ShardReference,
+    StoredShard,
+    SumUpdates,
+)
 
 # A state, and the digests of its parts.
 StoredState = tuple[ShardParts, ShardState]
@@ -129,7 +129,7 @@ class ShardHost:
         parts = tuple(digest for digest, _ in contents)
         start_time = self._context.get_monotonic_time()
         await gather_results(
-            self._blobs.put_blob(content, request.stamp, request.timeout)
+            self._blobs.put_blob(content, request.write_sequence, request.timeout)
             for digest, content in contents
             if digest not in request.shard.parts
         )

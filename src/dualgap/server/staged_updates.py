@@ -2,13 +2,13 @@
 
 import asyncio
 
-from dualgap.concurrency import run_blocking, start_shared_task
 from dualgap.errors import UnavailableError
-from dualgap.protocol.messages import SumUpdates
+from dualgap.runtime.concurrency import run_blocking, start_shared_task
 from dualgap.solver.method.column_sums import ColumnSums
 from dualgap.solver.parameters import ProximalParameters, ShardReduction
 from dualgap.solver.shard.state import ShardState
 from dualgap.solver.shard.updates import UpdateSum
+from dualgap.training.messages import SumUpdates
 
 # Small updates are summed in batches of this size, to save thread switches.
 EARLY_SUM_BYTES = 2**18
@@ -63,7 +63,7 @@ class StagedUpdates:
         def compute_reduction() -> Reduction:
             sums = self.base.add_updates(self._sum_updates(set(request.included_workers)))
             self._updates, self._total = {}, None
-            reduction = self.base.reduce_updates(sums, request.proximal, request.absent_share)
+            reduction = self.base.reduce_updates(sums, request.proximal, request.absent_fraction)
             return reduction, sums, request.proximal
 
         return await run_blocking(compute_reduction)

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from dualgap.data.objective import Objective
-from dualgap.data.summary import RowSummary, get_offset_bins, get_residuals
+from dualgap.model.objective import Objective
+from dualgap.rows.summary import RowSummary, get_offset_bins, get_residuals
 
 # The logit of the smallest mean label that a job distinguishes from 0.
 _MAX_LOGIT = 230.0
@@ -19,9 +19,9 @@ def fit_constant_model(
         variance = min(variance, (maximum - minimum) ** 2 / 4)
         return (mean, variance / 2) if objective.fit_intercept else (0.0, (variance + mean**2) / 2)
     offsets, labels, weights = np.array(get_offset_bins(summary)).T
-    shares = np.clip((labels - class_labels[0]) / (class_labels[1] - class_labels[0]), 0, 1)
+    fractions = np.clip((labels - class_labels[0]) / (class_labels[1] - class_labels[0]), 0, 1)
     signs = np.array([[-1.0], [1.0]])
-    class_weights = np.array([1 - shares, shares]) * (weights / weights.sum())
+    class_weights = np.array([1 - fractions, fractions]) * (weights / weights.sum())
 
     def compute_loss_and_slope(intercept: float) -> tuple[float, float]:
         margins = signs * (offsets + intercept)

@@ -24,7 +24,7 @@ class ProximalParameters(NamedTuple):
     """The scalars of method/columns.py for one step. Every field must be a float.
 
     l1 and l2 are the solver's penalties, in sum-loss units. The dense block has
-    rho = dense_share * curvature * its Gram matrix, plus intercept_rho for the intercept.
+    rho = dense_fraction * curvature * its Gram matrix, plus intercept_rho for the intercept.
     Unless sigma is 0, it replaces S_j / S_kj, as in textbook CoCoA+. gain_factor multiplies the
     workers' gains and slopes where rho_j / H_j is well above gain_damping.
     """
@@ -35,8 +35,8 @@ class ProximalParameters(NamedTuple):
     curvature: float = 1.0
     rho_scale: float = 0.0
     rho_exponent: float = 0.0
-    hessian_share: float = 0.0
-    dense_share: float = 0.0
+    hessian_fraction: float = 0.0
+    dense_fraction: float = 0.0
     intercept_rho: float = 0.0
     sigma: float = 0.0
     gain_factor: float = 1.0
@@ -53,7 +53,7 @@ class AnchorRule(NamedTuple):
 
     momentum: float = 0.0
     dense_momentum: float = 0.0
-    hold_share: float = 0.0
+    hold_fraction: float = 0.0
     average_rate: float = 0.0
     damping: float = 0.0
     relaxation: float = 1.0
@@ -62,13 +62,13 @@ class AnchorRule(NamedTuple):
 class DualRepair(NamedTuple):
     """The map from a stored dual to the feasible dual at which the bound is evaluated.
 
-    repaired_i = scale * alpha_i + upper_share * upper_i + lower_share * lower_i, for the limits
-    lower_i <= alpha_i <= upper_i.
+    repaired_i = scale * alpha_i + upper_fraction * upper_i + lower_fraction * lower_i, for the
+    limits lower_i <= alpha_i <= upper_i.
     """
 
     scale: float = 1.0
-    upper_share: float = 0.0
-    lower_share: float = 0.0
+    upper_fraction: float = 0.0
+    lower_fraction: float = 0.0
 
 
 class IntegerRepair(msgspec.Struct, frozen=True):
@@ -98,15 +98,16 @@ class PassParameters(msgspec.Struct, frozen=True):
     """quantum is the grid of dual steps: a power of two, in units of Scales.dual_unit.
 
     curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
-    After pass_count passes, the rows whose dual changed get up to revisit_share of one more.
-    A step's curvature omits the features whose point is within inactive_share of their threshold.
+    After pass_count passes, the rows whose dual changed get up to revisit_fraction of one more.
+    A step's curvature omits the features whose point is within inactive_fraction of their
+    threshold.
     """
 
     quantum: int = 1
     curvature_factor: float = 1.0
     pass_count: int = 1
-    revisit_share: float = 0.0
-    inactive_share: float = 0.0
+    revisit_fraction: float = msgspec.field(default=0.0, name="revisit_share")
+    inactive_fraction: float = msgspec.field(default=0.0, name="inactive_share")
 
 
 class StepParameters(msgspec.Struct, frozen=True):
@@ -157,8 +158,8 @@ class WorkerReport(msgspec.Struct, frozen=True):
     weight_sum covers all assigned rows. thread_count is the number of threads of a pass over them.
     dense_sums is the exact change of the dense block's sums. dense_matrix is the triangular factor
     of the added rows after STATISTICS, and otherwise that of measures_gram or resets_metric.
-    slope_share is the share of its slopes that the pass added. After a REPAIR step, block_key is
-    that of one of the worker's blocks.
+    slope_fraction is the fraction of its slopes that the pass added. After a REPAIR step, block_key
+    is that of one of the worker's blocks.
     """
 
     row_count: int
@@ -169,7 +170,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     thread_count: int = 1
     dense_sums: bytes = b""
     dense_matrix: bytes = b""
-    slope_share: float = 1.0
+    slope_fraction: float = msgspec.field(default=1.0, name="slope_share")
     block_key: int | None = None
 
 
@@ -191,15 +192,16 @@ class ShardReduction(NamedTuple):
 class ShardStep(msgspec.Struct, frozen=True):
     """How the shards and the dense block get from the base to the next state.
 
-    proximal is that of the next step, or None while the statistics are incomplete. absent_share is
-    the share of the row weight whose slopes were not added. resets_weights makes the step that
-    completes the statistics start from the constant model. intercept_change calibrates the model.
+    proximal is that of the next step, or None while the statistics are incomplete. absent_fraction
+    is the fraction of the row weight whose slopes were not added. resets_weights makes the step
+    that completes the statistics start from the constant model. intercept_change calibrates the
+    model.
     """
 
     kind: StepKind
     proximal: ProximalParameters | None
     rule: AnchorRule = AnchorRule()
-    absent_share: float = 0.0
+    absent_fraction: float = msgspec.field(default=0.0, name="absent_share")
     repair: DualRepair = DualRepair()
     resets_weights: bool = False
     intercept_change: float = 0.0

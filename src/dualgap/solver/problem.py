@@ -10,8 +10,9 @@ from typing import Literal, get_args
 
 import msgspec
 
-from dualgap.data.objective import Objective
-from dualgap.data.summary import (
+from dualgap.errors import InvalidInputError
+from dualgap.model.objective import Objective
+from dualgap.rows.summary import (
     MAX_LARGE_COLUMN_COUNT,
     MAX_LISTED_COLUMN_COUNT,
     MIN_LARGE_VALUE,
@@ -19,7 +20,6 @@ from dualgap.data.summary import (
     get_residuals,
     get_square_sum,
 )
-from dualgap.errors import InvalidInputError
 from dualgap.solver.constant_model import fit_constant_model
 from dualgap.solver.kernels.fixed_point import (
     EPSILON,
@@ -37,8 +37,8 @@ METHODS: tuple[Method, ...] = get_args(Method)
 # Squared-loss duals are clipped at this multiple of the label range, which rules out overflow.
 # Any clipped dual is still feasible, so the limit cannot make a certificate false.
 _MAX_RESIDUAL_RATIO = 2048.0
-# The share of the target gap that the rounding of products in v may use.
-_ROUNDING_SHARE = 1e-4
+# The fraction of the target gap that the rounding of products in v may use.
+_ROUNDING_FRACTION = 1e-4
 # A warm start keeps scales that are up to this many times coarser than those of a cold start.
 _MAX_COARSENESS = 64.0
 # The dense block costs its size squared per row, so only long rows may exceed this size.
@@ -49,10 +49,10 @@ _MIN_MAX_WEIGHT = 1e-30
 _MAX_SPARSE_VALUE, _MAX_DENSE_PRODUCT_COUNT = 1024.0, 2**30
 # Up to this value, short rows certify sooner with sparse columns than with a block of cubic cost.
 _MAX_SHORT_ROW_VALUE = 2.0**17
-# Squared loss with a larger dense value has tolerances, which cost this share of the target gap.
-_MIN_TOLERANCE_VALUE, _TOLERANCE_SHARE = 2.0**20, 0.01
-# The columns divide that share. More such columns than an IntegerRepair covers get a larger one.
-_MAX_NARROW_COLUMN_COUNT, _WIDE_TOLERANCE_SHARE = 64, 0.25
+# Squared loss with a larger dense value has tolerances, which cost this fraction of the target gap.
+_MIN_TOLERANCE_VALUE, _TOLERANCE_FRACTION = 2.0**20, 0.01
+# The columns divide that fraction. More such columns than an IntegerRepair covers get a larger one.
+_MAX_NARROW_COLUMN_COUNT, _WIDE_TOLERANCE_FRACTION = 64, 0.25
 
 
 class Scales(msgspec.Struct, frozen=True):
@@ -108,7 +108,7 @@ class Problem(msgspec.Struct, frozen=True):
     has_residual_labels: bool = False
     constant_loss_with_offsets: float | None = None
     solution_norms: tuple[float, float] | None = None
-    tolerance_share: float = _TOLERANCE_SHARE
+    tolerance_fraction: float = msgspec.field(default=_TOLERANCE_FRACTION, name="tolerance_share")
 
     @property
     def dense_count(self) -> int:
@@ -140,7 +140,7 @@ class Problem(msgspec.Struct, frozen=True):
     @property
     def tolerance_cost(self) -> float:
         """What the tolerances of the dense block cost the dual bound, in mean-loss units."""
-        return 0.0 if self.solution_norms is None else self.tolerance_share * self.target_gap
+        return 0.0 if self.solution_norms is None else self.tolerance_fraction * self.target_gap
 
     @property
     def l1(self) -> float:
@@ -241,13 +241,13 @@ def create_problem(
     )
     if previous is not None and keeps_sums:
         scales = previous.scales
-    solution_norms, tolerance_share = None, _TOLERANCE_SHARE
+    solution_norms, tolerance_fraction = None, _TOLERANCE_FRACTION
     if class_labels is None and max(max_values[1:], default=0) > _MIN_TOLERANCE_VALUE:
         max_residual = max_dual / _MAX_RESIDUAL_RATIO
         solution_norms = _bound_solution(objective, summary, max_residual, dense_features)
         large_column_count = sum(value > _MIN_TOLERANCE_VALUE for value in max_values[1:])
         if large_column_count > _MAX_NARROW_COLUMN_COUNT:
-            tolerance_share = _WIDE_TOLERANCE_SHARE
+            tolerance_fraction = _WIDE_TOLERANCE_FRACTION
     return Problem(
         objective=objective,
         method=method,
@@ -271,7 +271,7 @@ def create_problem(
         has_residual_labels=class_labels is None,
         constant_loss_with_offsets=constant_loss_with_offsets,
         solution_norms=solution_norms,
-        tolerance_share=tolerance_share,
+        tolerance_fraction=tolerance_fraction,
     )
 
 
@@ -368,7 +368,7 @@ def _choose_column_tolerance(
         if objective.l2
         else math.inf,
     )
-    return _ROUNDING_SHARE * min(target_gap, 1e-4 * constant_loss) / max_l1_norm
+    return _ROUNDING_FRACTION * min(target_gap, 1e-4 * constant_loss) / max_l1_norm
 
 
 def _choose_scales(

@@ -68,14 +68,14 @@ from dualgap.solver.problem import Problem
 _MAX_CALIBRATION_ERROR = 0.004
 # Workers prepare a REPAIR step once the rest of the gap is below this multiple of its target.
 _REPAIR_PREPARATION_RATIO = 8.0
-# A REPAIR step is repeated, which removes its rounding errors, if its cost fell to this share.
+# A REPAIR step is repeated, which removes its rounding errors, if its cost fell to this fraction.
 _MIN_REPAIR_PROGRESS = 0.1
 # After a repair that did not certify, the next waits for this fraction of the steps so far.
 _REPAIR_INTERVAL_RATIO = 10
 # Starting weights whose loss on the new rows exceeds this multiple of a constant's are discarded.
 _MAX_STARTING_LOSS_RATIO = 1.5
 # Keeps the signals positive, relative to their typical size.
-_MIN_SIGNAL_SHARE = 1e-30
+_MIN_SIGNAL_FRACTION = 1e-30
 
 
 class SolverState(msgspec.Struct, frozen=True):
@@ -205,13 +205,13 @@ def estimate_objective(problem: Problem, state: SolverState, row_sums: Floats) -
     return float(row_sums[LOSS_SUM] / row_sums[WEIGHT_SUM]) + penalty
 
 
-def compute_absent_share(
+def compute_absent_fraction(
     problem: Problem, parameters: StepParameters, reports: Sequence[WorkerReport]
 ) -> float:
-    row_count = sum(report.row_count * report.slope_share for report in reports)
+    row_count = sum(report.row_count * report.slope_fraction for report in reports)
     if parameters.is_statistics or row_count == problem.row_count:
         return 0.0
-    weight_sum = math.fsum(report.weight_sum * report.slope_share for report in reports)
+    weight_sum = math.fsum(report.weight_sum * report.slope_fraction for report in reports)
     return max(0.0, 1 - weight_sum / problem.weight_sum)
 
 
@@ -225,9 +225,9 @@ def decide_step(
 ) -> Decision:
     block = DenseBlock(problem, state.dense, state.proximal)
     dense = block.add_reports(reports, state.kind)
-    absent_share = compute_absent_share(problem, parameters, reports)
+    absent_fraction = compute_absent_fraction(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
-    step = ShardStep(state.kind, state.proximal, absent_share=absent_share)
+    step = ShardStep(state.kind, state.proximal, absent_fraction=absent_fraction)
     if not np.isfinite(row_sums).all():
         raise NotCertifiedError(
             f"the objective is not finite (row sums={row_sums.tolist()}); "
@@ -250,8 +250,8 @@ def decide_step(
         is_warm = problem.is_warm and not step.resets_weights
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
     elif state.kind == StepKind.SOLVE:
-        columns = _sum_reductions([*reductions, block.reduce_updates(dense, absent_share)])
-        signals = _create_signals(problem, state, reports, columns, row_sums, absent_share)
+        columns = _sum_reductions([*reductions, block.reduce_updates(dense, absent_fraction)])
+        signals = _create_signals(problem, state, reports, columns, row_sums, absent_fraction)
         choice = update_controller(problem, state.controller, signals, thread_count)
         state = replace(state, row_residuals=(state.row_residuals[1], signals.residuals.row))
     elif sum(report.processed_row_count for report in reports) == problem.row_count:
@@ -265,7 +265,9 @@ def decide_step(
     dense = block.apply_step(dense, step)
     if parameters.dense.integer_repair is not None:
         # Otherwise choose_dense_repair would cancel one column's error, and restore the others'.
-        dense = replace(dense, subgradient=decode_sums(problem, dense).compute_shared().tobytes())
+        dense = replace(
+            dense, subgradient=decode_sums(problem, dense).compute_dual_aggregate().tobytes()
+        )
     step = replace(step, repair=choose_dense_repair(problem, dense))
     state = replace(state, dense=dense)
     if state.kind == StepKind.STATISTICS:
@@ -356,11 +358,11 @@ def _create_signals(
     reports: Sequence[WorkerReport],
     columns: ShardReduction,
     row_sums: Floats,
-    absent_share: float,
+    absent_fraction: float,
 ) -> Signals:
     measures = PassMeasures(*map(math.fsum, zip(*(item.measures for item in reports), strict=True)))
     row_count = sum(report.processed_row_count for report in reports)
-    floor = _MIN_SIGNAL_SHARE * problem.constant_loss
+    floor = _MIN_SIGNAL_FRACTION * problem.constant_loss
     row_residual = float(row_sums[ROW_RESIDUAL]) / max(float(row_sums[WEIGHT_SUM]), 1e-300)
     _, conjugate = choose_dual_scale(problem, summarize_model(problem, state)[1])
     return Signals(
@@ -368,9 +370,9 @@ def _create_signals(
         floor + columns.movement / problem.weight_sum,
         floor + measures.row_movement / problem.weight_sum,
         max(0.0, measures.rounding_residual) / problem.weight_sum,
-        _MIN_SIGNAL_SHARE + measures.row_curvature / (max(1, row_count) * count_passes(problem)),
+        _MIN_SIGNAL_FRACTION + measures.row_curvature / (max(1, row_count) * count_passes(problem)),
         row_count / problem.row_count,
-        absent_share,
+        absent_fraction,
         columns.margin_norm,
         columns.slack_cost / problem.weight_sum if problem.l1 and not conjugate else math.inf,
         estimate_objective(problem, state, row_sums) if row_count == problem.row_count else None,

@@ -3,10 +3,10 @@
 import numpy as np
 from msgspec.structs import replace
 
-from dualgap.data.blocks import decode_block, encode_block
-from dualgap.data.objective import Objective
-from dualgap.data.rows import Rows
-from dualgap.data.summary import summarize_rows
+from dualgap.model.objective import Objective
+from dualgap.rows.blocks import decode_block, encode_block
+from dualgap.rows.sparse_rows import Rows
+from dualgap.rows.summary import summarize_rows
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.fingerprints import compute_decoded_fingerprints

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from dualgap.concurrency import SendWindow, get_loop_time
 from dualgap.errors import UnavailableError
+from dualgap.runtime.concurrency import SendWindow, get_loop_time
 from dualgap.storage.blob_messages import MAX_RELAY_TIMEOUT, BlobRange, PutBlob, RelayPutBlob
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.hedged_read import HedgedRead
@@ -43,14 +43,14 @@ class BlobClient:
         self._write_timer = HedgeTimer(MIN_WRITE_HEDGE_DELAY)
         self._relay_timer = HedgeTimer(MIN_RELAY_HEDGE_DELAY)
 
-    async def put_blob(self, content: Buffer, stamp: int, timeout: float) -> Digest:
+    async def put_blob(self, content: Buffer, write_sequence: int, timeout: float) -> Digest:
         """Return the digest of content once it is durable on a majority of replica_count."""
-        request = PutBlob(compute_digest(content), stamp, False, memoryview(content))
+        request = PutBlob(compute_digest(content), write_sequence, False, memoryview(content))
         return await self.send_put(request, timeout)
 
-    async def relay_blob(self, content: Buffer, stamp: int, timeout: float) -> Digest:
+    async def relay_blob(self, content: Buffer, write_sequence: int, timeout: float) -> Digest:
         """Like put_blob, but send content once, unless the relaying server fails or is late."""
-        request = PutBlob(compute_digest(content), stamp, False, memoryview(content))
+        request = PutBlob(compute_digest(content), write_sequence, False, memoryview(content))
         size_factor, start_time = compute_size_factor(request), get_loop_time()
         relay_timeout = min(self._relay_timer.delay * size_factor, timeout / 2, MAX_RELAY_TIMEOUT)
         self._health.probe_suspects(self.server_set.servers)
@@ -68,10 +68,14 @@ class BlobClient:
                     self._relay_timer.record_latency((get_loop_time() - start_time) / size_factor)
         return await self.send_put(request, start_time + timeout - get_loop_time())
 
-    async def put_record(self, record: msgspec.Struct, stamp: int, timeout: float) -> Digest:
+    async def put_record(
+        self, record: msgspec.Struct, write_sequence: int, timeout: float
+    ) -> Digest:
         """Like put_blob, but full servers still accept it, so that deletions can be committed."""
         content, digest = EncodedRecord.create(record)
-        return await self.send_put(PutBlob(digest, stamp, True, memoryview(content)), timeout)
+        return await self.send_put(
+            PutBlob(digest, write_sequence, True, memoryview(content)), timeout
+        )
 
     async def send_put(self, request: PutBlob, timeout: float) -> Digest:
         await self.write_replicas(request, timeout, self.server_set)

@@ -27,25 +27,26 @@ class BlobRange(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
 
 
-class ProtectedStamps(msgspec.Struct, frozen=True):
-    """The stamps that exempt an unreferenced blob from deletion."""
+class ProtectedWriteSequences(msgspec.Struct, frozen=True):
+    """The write sequences that exempt an unreferenced blob from deletion."""
 
-    horizon: int
-    leased_stamps: tuple[int, ...] = ()
+    gc_watermark: int = msgspec.field(name="horizon")
+    leased_write_sequences: tuple[int, ...] = msgspec.field(default=(), name="leased_stamps")
 
-    def __contains__(self, stamp: int) -> bool:
-        return stamp >= self.horizon or stamp in self.leased_stamps
+    def __contains__(self, write_sequence: int) -> bool:
+        return write_sequence >= self.gc_watermark or write_sequence in self.leased_write_sequences
 
 
 class PutBlob(Request[str], frozen=True):
-    """Store content durably, with a stamp of at least stamp, and return the server's node id.
+    """Store content durably, with a write sequence of at least write_sequence, and return the
+    server's node id.
 
     With is_commit, the leader is storing a root. The write may use all free space, and a server
     that considers itself draining accepts it, since that root may end the drain.
     """
 
     digest: Digest
-    stamp: Unsigned
+    write_sequence: Unsigned = msgspec.field(name="stamp")
     may_use_reserve: bool
     content: memoryview
     is_commit: bool = False
@@ -70,14 +71,16 @@ class ReadExtents(Request[list[memoryview | None]], frozen=True):
 class FindBlobs(Request[list[Digest]], frozen=True):
     """Return those of digests that the server stores.
 
-    With protected_stamps, return only those that are readable and have one of these stamps, and
-    unless includes_unsynced, are synced.
+    With protected_write_sequences, return only those that are readable and have one of these write
+    sequences, and unless includes_unsynced, are synced.
     Otherwise includes_recoverable repeats failed reads, and adds the blobs that a read error may
     hide.
     """
 
     digests: list[Digest]
-    protected_stamps: ProtectedStamps | None = None
+    protected_write_sequences: ProtectedWriteSequences | None = msgspec.field(
+        default=None, name="protected_stamps"
+    )
     includes_recoverable: bool = True
     includes_unsynced: bool = False
 
@@ -93,7 +96,7 @@ class VerifyBlob(Request[None], frozen=True):
 
 
 class ListBlobs(Request[list[tuple[Digest, int, int]]], frozen=True):
-    """Return (digest, stamp, length) of every stored blob.
+    """Return (digest, write_sequence, length) of every stored blob.
 
     includes_unreadable adds the blobs without an intact, synced copy, with UNREADABLE_LENGTH, so an
     intact, unsynced one is listed twice. With awaits_drain, the server answers only once it refuses
@@ -106,24 +109,27 @@ class ListBlobs(Request[list[tuple[Digest, int, int]]], frozen=True):
 
 
 class DeleteBlobs(Request[int], frozen=True):
-    """Delete those of digests that have none of protected_stamps, and return their count.
+    """Delete those of digests that have none of protected_write_sequences, and return their count.
 
     Raises UnavailableError unless scan_id is the highest that the server's process has had in a
-    ListBlobs. A blob in listed_stamps is deleted only if it still has that stamp.
+    ListBlobs. A blob in listed_write_sequences is deleted only if it still has that write sequence.
     """
 
     digests: list[Digest]
-    protected_stamps: ProtectedStamps
+    protected_write_sequences: ProtectedWriteSequences = msgspec.field(name="protected_stamps")
     scan_id: ScanId = NO_SCAN_ID
-    listed_stamps: dict[Digest, int] = msgspec.field(default_factory=dict)
+    listed_write_sequences: dict[Digest, int] = msgspec.field(
+        name="listed_stamps", default_factory=dict
+    )
 
 
 class ReplicateBlobs(Request[list[Digest]], frozen=True):
-    """Store verified copies of digests with a stamp of at least stamp, and return those stored.
+    """Store verified copies of digests with a write sequence of at least write_sequence, and return
+    those stored.
 
     Blobs that the server lacks are read from source_address.
     """
 
     digests: list[Digest]
     source_address: str
-    stamp: Unsigned
+    write_sequence: Unsigned = msgspec.field(name="stamp")

@@ -17,7 +17,7 @@ from dualgap.storage.records import decode_record
 
 OWNER_FILE_PREFIX = "cluster-"
 # The root that commits the cluster id is stored before any server can know that id.
-FIRST_ROOT_STAMP = 1
+FIRST_ROOT_WRITE_SEQUENCE = 1
 MAX_SEARCHED_ROOT_SIZE = 1 << 20
 
 
@@ -46,7 +46,7 @@ def derive_owner_ids(disk: Disk) -> set[str] | None:
         entry
         for name, size in disk.list_files().items()
         for _, entry in scan_pack(disk, name, size)
-        if entry.stamp > FIRST_ROOT_STAMP
+        if entry.write_sequence > FIRST_ROOT_WRITE_SEQUENCE
     ]
     if not entries:
         return None

@@ -7,7 +7,6 @@ import logging
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
-from dualgap.concurrency import gather_results, get_loop_time, run_disk_operation
 from dualgap.errors import (
     DiskFailureError,
     DiskFullError,
@@ -15,6 +14,7 @@ from dualgap.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
+from dualgap.runtime.concurrency import gather_results, get_loop_time, run_disk_operation
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
@@ -32,7 +32,12 @@ from dualgap.storage.blob_messages import (
 )
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk
-from dualgap.storage.pack_store import LARGE_WRITE_SIZE, WRITE_STALL_SECONDS, PackStore, StampedBlob
+from dualgap.storage.pack_store import (
+    LARGE_WRITE_SIZE,
+    WRITE_STALL_SECONDS,
+    PackStore,
+    SequencedBlob,
+)
 from dualgap.storage.range_stream import create_whole_range, stream_ranges
 from dualgap.storage.weights import HEADER_SIZE, is_weight_blob
 from dualgap.transport.calls import Access, AnyRequest, Router
@@ -62,7 +67,7 @@ MAX_BULK_OPERATION_COUNT = 4
 class BlobService:
     """Requests wait until run has loaded the index. blobs is used to call other servers.
 
-    admit_write receives the stamp of each write first, and raises to refuse it.
+    admit_write receives the write sequence of each write first, and raises to refuse it.
     """
 
     def __init__(
@@ -133,7 +138,7 @@ class BlobService:
                 await self._store.rewrite_unsynced_packs()
             await asyncio.sleep(PURGE_INTERVAL)
             with _log_disk_error("compaction_failed"):
-                await self._store.reclaim_space(min_garbage_share=0)
+                await self._store.reclaim_space(min_garbage_fraction=0)
 
     async def _monitor_disk(self) -> None:
         store, start_time = self._store, get_loop_time()
@@ -194,11 +199,11 @@ class BlobService:
             raise UnavailableError(f"server {self._node_id} is draining")
 
     async def _put_blob(self, request: PutBlob) -> str:
-        self._admit_write(request.stamp)
+        self._admit_write(request.write_sequence)
         self._refuse_if_removable(request)
         if compute_digest(request.content) != request.digest:
             raise InvalidInputError(f"content does not match digest={request.digest!r}")
-        blob = StampedBlob(request.digest, request.stamp, request.content)
+        blob = SequencedBlob(request.digest, request.write_sequence, request.content)
         reserve_size = COMPACTION_RESERVE_SIZE if request.may_use_reserve else RECORD_RESERVE_SIZE
         with self._reserve_space(len(blob.content), 0 if request.is_commit else reserve_size):
             async with _limit_if_large(self._bulk_writes, len(blob.content)):
@@ -247,16 +252,20 @@ class BlobService:
         return await self._read_extents(ReadExtents(extents))
 
     async def _find_blobs(self, request: FindBlobs) -> list[Digest]:
-        entries, stamps = self._store.entries, request.protected_stamps
-        if request.includes_recoverable and stamps is None:
+        entries, write_sequences = self._store.entries, request.protected_write_sequences
+        if request.includes_recoverable and write_sequences is None:
             await self._store.recover_blobs(request.digests)
             return list(filter(self._store.may_have_blob, request.digests))
 
         def is_stored(digest: Digest) -> bool:
-            if stamps is None:
+            if write_sequences is None:
                 return digest in entries or self._store.has_recent_read_error(digest)
             is_accepted = request.includes_unsynced or self._store.is_blob_durable(digest)
-            return is_accepted and digest in entries and entries[digest].stamp in stamps
+            return (
+                is_accepted
+                and digest in entries
+                and entries[digest].write_sequence in write_sequences
+            )
 
         return list(filter(is_stored, request.digests))
 
@@ -271,10 +280,12 @@ class BlobService:
                 raise UnavailableError(f"server {self._node_id} has not been told of its drain")
             await asyncio.sleep(DRAIN_POLL_SECONDS)
         store, self._scan_id = self._store, max(self._scan_id, request.scan_id)
-        listing = [(digest, entry.stamp, entry.length) for digest, entry in store.entries.items()]
+        listing = [
+            (digest, entry.write_sequence, entry.length) for digest, entry in store.entries.items()
+        ]
         if request.includes_unreadable:
             for digest in store.list_unreadable_blobs() + store.list_unsynced_blobs():
-                listing.append((digest, store.get_stamp(digest) or 0, UNREADABLE_LENGTH))
+                listing.append((digest, store.get_write_sequence(digest) or 0, UNREADABLE_LENGTH))
         return listing
 
     async def _delete_blobs(self, request: DeleteBlobs) -> int:
@@ -283,12 +294,18 @@ class BlobService:
                 f"the deletion has scan_id={request.scan_id}, but the last listing of server "
                 f"{self._node_id} had scan_id={self._scan_id}"
             )
-        protected_stamps = request.protected_stamps
+        protected_write_sequences = request.protected_write_sequences
         deleted_count = 0
         for digest in request.digests:
-            stamp = self._store.get_stamp(digest)
-            is_unchanged = stamp == request.listed_stamps.get(digest, stamp)
-            if stamp is not None and stamp not in protected_stamps and is_unchanged:
+            write_sequence = self._store.get_write_sequence(digest)
+            is_unchanged = write_sequence == request.listed_write_sequences.get(
+                digest, write_sequence
+            )
+            if (
+                write_sequence is not None
+                and write_sequence not in protected_write_sequences
+                and is_unchanged
+            ):
                 self._store.remove_blob(digest)
                 deleted_count += 1
         with _log_disk_error("compaction_failed"):
@@ -296,7 +313,7 @@ class BlobService:
         return deleted_count
 
     async def _replicate_blobs(self, request: ReplicateBlobs) -> list[Digest]:
-        self._admit_write(request.stamp)
+        self._admit_write(request.write_sequence)
         local_blobs = await self._store.read_blobs(request.digests)
         contents: dict[Digest, Buffer] = {blob.digest: blob.content for blob in local_blobs}
         address, network = request.source_address, self._blobs.network
@@ -308,7 +325,10 @@ class BlobService:
         # Surplus replicas are deleted only after a rewrite of the others, also on full servers.
         is_rewrite = len(contents) == len(local_blobs)
         reserve_size = REWRITE_RESERVE_SIZE if is_rewrite else RECORD_RESERVE_SIZE
-        blobs = [StampedBlob(digest, request.stamp, value) for digest, value in contents.items()]
+        blobs = [
+            SequencedBlob(digest, request.write_sequence, value)
+            for digest, value in contents.items()
+        ]
         byte_count = sum(map(len, contents.values()))
         try:
             with self._reserve_space(byte_count, reserve_size):

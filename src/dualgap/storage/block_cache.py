@@ -6,21 +6,21 @@ import functools
 import logging
 from collections.abc import Callable, Iterable, Sequence
 
-from dualgap.concurrency import run_disk_operation
 from dualgap.errors import UnavailableError
+from dualgap.runtime.concurrency import run_disk_operation
+from dualgap.runtime.tasks import TaskSet
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk, FileDisk
-from dualgap.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 
 DEFAULT_CAPACITY = 8 << 30
 # Above the servers' reserve, so that a cache never makes a server on the same disk unwritable.
 MIN_FREE_SIZE = 512 << 20
-# The cache takes at most this share of the free space, because import files may need the rest.
-MAX_DISK_SHARE = 0.5
+# The cache takes at most this fraction of the free space, because import files may need the rest.
+MAX_DISK_FRACTION = 0.5
 MAX_UNWRITTEN_SIZE = 256 << 20
 EXPIRY_SECONDS = 10.0
 
@@ -127,7 +127,7 @@ class BlockCache:
         sizes = self._get_file_sizes()
         used_size = sum(sizes.values())
         usable_size = used_size + self._disk.get_free_byte_count() - MIN_FREE_SIZE
-        size_limit = min(self.capacity, MAX_DISK_SHARE * usable_size)
+        size_limit = min(self.capacity, MAX_DISK_FRACTION * usable_size)
         size_limit -= sum(map(len, contents.values()))
         for name in sorted(sizes, key=lambda name: self._last_request_indices.get(name, 0)):
             if used_size > size_limit:

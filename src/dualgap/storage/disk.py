@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol
 
-from dualgap.data.output_files import sync_directory
+from dualgap.runtime.output_files import sync_directory
 from dualgap.storage.digests import Buffer
 
 

@@ -3,13 +3,23 @@
 import contextlib
 from collections.abc import Container, Sequence
 
-from dualgap.concurrency import gather_results
-from dualgap.errors import DiskFailureError, DiskFullError, ExpiredStampError, UnavailableError
-from dualgap.storage.blob_messages import FindBlobs, ProtectedStamps, PutBlob, ReplicateBlobs
+from dualgap.errors import (
+    DiskFailureError,
+    DiskFullError,
+    ExpiredWriteSequenceError,
+    UnavailableError,
+)
+from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.tasks import CompletionQueue, TaskSet
+from dualgap.storage.blob_messages import (
+    FindBlobs,
+    ProtectedWriteSequences,
+    PutBlob,
+    ReplicateBlobs,
+)
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
 from dualgap.storage.range_stream import create_whole_range, stream_ranges
-from dualgap.tasks import CompletionQueue, TaskSet
 from dualgap.transport.calls import Network
 
 # Servers that have not answered by then are awaited only for blobs that no other server has.
@@ -19,7 +29,7 @@ COPY_TIMEOUT = 15.0
 COPY_BATCH_SIZE = 16
 
 # The servers that have each blob, by address.
-Holders = dict[Digest, dict[str, ServerInfo]]
+ReplicasByDigest = dict[Digest, dict[str, ServerInfo]]
 
 
 async def has_lost_blob(
@@ -34,7 +44,8 @@ async def has_lost_blob(
 
 
 class DurabilityCheck:
-    """A blob is *durable* if majority_count remaining servers have it with a protected stamp.
+    """A blob is *durable* if majority_count remaining servers have it with a protected write
+    sequence.
 
     Neither the removal of a drained server nor a delayed deletion can then lose it.
     """
@@ -43,46 +54,48 @@ class DurabilityCheck:
         self,
         network: Network,
         server_set: ServerSet,
-        protected_stamps: ProtectedStamps,
+        protected_write_sequences: ProtectedWriteSequences,
         digests: Sequence[Digest],
     ) -> None:
         self._network = network
         self._server_set = server_set
-        self._protected_stamps = protected_stamps
+        self._protected_write_sequences = protected_write_sequences
         self._servers = server_set.list_remaining_servers()
-        self._holders: Holders = {digest: {} for digest in digests}
+        self._replicas: ReplicasByDigest = {digest: {} for digest in digests}
         self._responsive: dict[str, ServerInfo] = {}
 
     async def query_servers(self) -> bool:
         """Return whether all blobs are durable."""
         count = self._server_set.majority_count
-        await self._find_holders(self._holders, self._servers, count, self._protected_stamps)
+        await self._find_replicas(
+            self._replicas, self._servers, count, self._protected_write_sequences
+        )
         return not self._list_deficient_blobs()
 
     async def find_lost_blobs(self) -> list[Digest]:
         """Return the blobs that no live server has, or none if too many of those do not answer."""
         servers = [server for server in self._server_set.servers if server.is_live]
-        await self._find_holders(
-            self._holders, servers, 1, self._protected_stamps, includes_unsynced=True
+        await self._find_replicas(
+            self._replicas, servers, 1, self._protected_write_sequences, includes_unsynced=True
         )
         if len(self.list_silent_ids(servers)) >= self._server_set.majority_count:
             return []
-        return [digest for digest, holders in self._holders.items() if not holders]
+        return [digest for digest, replicas in self._replicas.items() if not replicas]
 
-    def list_holder_ids(self) -> set[str]:
-        return {item.node_id for holders in self._holders.values() for item in holders.values()}
+    def list_replica_ids(self) -> set[str]:
+        return {item.node_id for replicas in self._replicas.values() for item in replicas.values()}
 
     def list_silent_ids(self, servers: Sequence[ServerInfo]) -> list[str]:
         return [server.node_id for server in servers if server.address not in self._responsive]
 
-    async def add_replicas(self, stamp: int) -> None:
+    async def add_replicas(self, write_sequence: int) -> None:
         """Copy the blobs that query_servers did not find durable from any server that has them.
 
-        Raises ExpiredStampError if a blob is lost, and UnavailableError if that is unknown.
+        Raises ExpiredWriteSequenceError if a blob is lost, and UnavailableError if that is unknown.
         """
         majority_count = self._server_set.majority_count
-        sources: Holders = {digest: {} for digest in self._list_deficient_blobs()}
-        await self._find_holders(sources, self._server_set.servers, 1, None)
+        sources: ReplicasByDigest = {digest: {} for digest in self._list_deficient_blobs()}
+        await self._find_replicas(sources, self._server_set.servers, 1, None)
         targets = [server for server in self._responsive.values() if server in self._servers]
         copies: dict[tuple[str, str], list[Digest]] = {}
         for digest, addresses in sources.items():
@@ -90,68 +103,75 @@ class DurabilityCheck:
                 raise self._create_error(digest, is_found=bool(addresses))
             for target in self._select_targets(digest, targets, addresses):
                 copies.setdefault((target.address, next(iter(addresses))), []).append(digest)
-        await gather_results(self._copy_blobs(*key, copies[key], stamp) for key in copies)
+        await gather_results(self._copy_blobs(*key, copies[key], write_sequence) for key in copies)
 
     def _select_targets(
         self, digest: Digest, servers: Sequence[ServerInfo], source_addresses: Container[str]
     ) -> list[ServerInfo]:
-        """Prefer servers whose copy lacks only the stamp, and then those that accept blobs."""
-        holders = self._holders[digest]
-        ranked = rank_servers((item for item in servers if item.address not in holders), digest)
-        ranked = select_servers(ranked, len(ranked), holders.values())
+        """Prefer servers whose copy lacks only the write sequence, and then those that accept
+        blobs.
+        """
+        replicas = self._replicas[digest]
+        ranked = rank_servers((item for item in servers if item.address not in replicas), digest)
+        ranked = select_servers(ranked, len(ranked), replicas.values())
         ranked.sort(key=lambda item: (item.address not in source_addresses, not item.accepts_blobs))
-        return ranked[: self._server_set.majority_count - len(holders)]
+        return ranked[: self._server_set.majority_count - len(replicas)]
 
     def _list_deficient_blobs(self) -> list[Digest]:
         count = self._server_set.majority_count
-        return [digest for digest, holders in self._holders.items() if len(holders) < count]
+        return [digest for digest, replicas in self._replicas.items() if len(replicas) < count]
 
-    async def _find_holders(
+    async def _find_replicas(
         self,
-        holders: Holders,
+        replicas: ReplicasByDigest,
         servers: Sequence[ServerInfo],
-        holder_count: int,
-        stamps: ProtectedStamps | None,
+        replica_count: int,
+        write_sequences: ProtectedWriteSequences | None,
         includes_unsynced: bool = False,
     ) -> None:
-        """Fill holders until each blob has holder_count, or no further answer is due."""
+        """Fill replicas until each blob has replica_count, or no further answer is due."""
         request = FindBlobs(
-            list(holders), stamps, includes_recoverable=False, includes_unsynced=includes_unsynced
+            list(replicas),
+            write_sequences,
+            includes_recoverable=False,
+            includes_unsynced=includes_unsynced,
         )
 
         async def query_server(server: ServerInfo) -> None:
             with contextlib.suppress(UnavailableError):
                 for digest in await self._network.call(server.address, request, QUERY_TIMEOUT):
-                    holders[digest][server.address] = server
+                    replicas[digest][server.address] = server
                 self._responsive[server.address] = server
 
         with TaskSet() as tasks:
             queries = CompletionQueue[None](tasks)
-            for server in servers if holders else ():
+            for server in servers if replicas else ():
                 queries.start_task(query_server(server))
             min_count = 0
-            while queries.pending_count and min_count < holder_count:
-                can_copy = min_count and len(self._responsive) >= holder_count
+            while queries.pending_count and min_count < replica_count:
+                can_copy = min_count and len(self._responsive) >= replica_count
                 query = await queries.poll_task(HEDGE_DELAY if can_copy else QUERY_TIMEOUT)
                 if query is None:
                     return
                 query.result()
-                min_count = min(map(len, holders.values()))
+                min_count = min(map(len, replicas.values()))
 
     async def _copy_blobs(
-        self, target: str, source: str, digests: list[Digest], stamp: int
+        self, target: str, source: str, digests: list[Digest], write_sequence: int
     ) -> None:
         for start in range(0, len(digests), COPY_BATCH_SIZE):
-            request = ReplicateBlobs(digests[start : start + COPY_BATCH_SIZE], source, stamp)
+            request = ReplicateBlobs(
+                digests[start : start + COPY_BATCH_SIZE], source, write_sequence
+            )
             try:
                 await self._network.call(target, request, COPY_TIMEOUT)
             except UnavailableError as error:
                 if target == source or isinstance(error, DiskFailureError | DiskFullError):
                     raise
-                return await self._relay_blobs(target, source, digests[start:], stamp)
+                return await self._relay_blobs(target, source, digests[start:], write_sequence)
 
     async def _relay_blobs(
-        self, target: str, source: str, digests: list[Digest], stamp: int
+        self, target: str, source: str, digests: list[Digest], write_sequence: int
     ) -> None:
         """Both servers have answered this node, but may not reach each other."""
         call_server = self._network.call
@@ -162,14 +182,14 @@ class DurabilityCheck:
                 lambda read: call_server(source, read, QUERY_TIMEOUT), ranges, contents
             )
             if digest in contents:
-                request = PutBlob(digest, stamp, False, memoryview(contents[digest]))
+                request = PutBlob(digest, write_sequence, False, memoryview(contents[digest]))
                 await call_server(target, request, QUERY_TIMEOUT)
 
     def _create_error(self, digest: Digest, is_found: bool) -> UnavailableError:
         majority_count = self._server_set.majority_count
         silent = self.list_silent_ids(self._servers)
         if not is_found and len(silent) < majority_count:
-            return ExpiredStampError(f"blob {digest} was lost before its commit; retry")
+            return ExpiredWriteSequenceError(f"blob {digest} was lost before its commit; retry")
         return UnavailableError(
             f"blob {digest} is not confirmed by {majority_count} servers that are not draining; "
             f"start the servers that do not answer ({', '.join(silent)})"

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Iterator, Sequence
 
-from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.errors import MissingBlobError, UnavailableError
+from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.tasks import CompletionQueue, TaskSet
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
     UNKNOWN_LENGTH,
@@ -18,7 +19,6 @@ from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
 from dualgap.storage.range_stream import stream_ranges
 from dualgap.storage.server_health import HedgeTimer, ServerHealth
-from dualgap.tasks import CompletionQueue, TaskSet
 
 MAX_CONCURRENT_BATCHES = 8
 MAX_BATCH_RANGE_COUNT = 1024
@@ -66,7 +66,7 @@ class HedgedRead:
         self._contents: dict[Digest, Buffer] = {}
         self._candidates: dict[Digest, list[ServerInfo]] = {}
         self._absent_blobs: set[Digest] = set()
-        self._holder_ids: dict[Digest, set[str]] = {}
+        self._replica_ids: dict[Digest, set[str]] = {}
 
     async def read_available_ranges(self, ranges: Sequence[BlobRange]) -> list[Buffer | None]:
         await self._read_until_timeout(ranges)
@@ -89,8 +89,8 @@ class HedgedRead:
             servers = self._server_set.servers
             if silent := [one.node_id for one in servers if not self._health.is_responsive(one)]:
                 cause += f"; start the servers that do not answer ({', '.join(silent)})"
-            elif holder_ids := ", ".join(sorted(self._holder_ids.get(item.blob, ()))):
-                cause += f"; check the disk of {holder_ids} for read errors"
+            elif replica_ids := ", ".join(sorted(self._replica_ids.get(item.blob, ()))):
+                cause += f"; check the disk of {replica_ids} for read errors"
             raise UnavailableError(f"cannot read blob {item.blob}: {cause}")
         return [self._contents[item.digest] for item in ranges]
 
@@ -188,7 +188,7 @@ class HedgedRead:
                 for blob in request.digests:
                     if blob in found:
                         self._candidates[blob].append(server)
-                        self._holder_ids.setdefault(blob, set()).add(server.node_id)
+                        self._replica_ids.setdefault(blob, set()).add(server.node_id)
                     else:
                         absent_counts[blob] += 1
 

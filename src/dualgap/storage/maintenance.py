@@ -1,16 +1,17 @@
 """Garbage collection, replica repair and removal of surplus replicas, run by the leader.
 
-Every deletion is conditional on an unprotected stamp, evaluated by the server. Before a surplus
-replica is deleted, the retained replicas are verified and stamped with that horizon or more. The
-replicas retained by the pass with the highest horizon therefore survive every delayed deletion.
+Every deletion is conditional on an unprotected write sequence, evaluated by the server. Before a
+surplus replica is deleted, the retained replicas are verified, and their write sequence is raised
+to at least that GC watermark. The replicas retained by the pass with the highest GC watermark
+therefore survive every delayed deletion.
 
 A later pass may count a replica that an earlier one found surplus, as after a drain. So its listing
 makes the server refuse the earlier pass's deletions. A restarted server refuses them too, unless
 their listing followed the restart, in which case a deposed leader fails confirm_references.
 
-A late write can raise a leased stamp to an expired one, even after the blob's commit. So garbage is
-deleted only with its listed stamp, and if that exceeds a leased one, only if it is still
-unreferenced after the listing.
+A late write can raise a leased write sequence to an expired one, even after the blob's commit. So
+garbage is deleted only with its listed write sequence, and if that exceeds a leased one, only if it
+is still unreferenced after the listing.
 """
 
 import logging
@@ -22,8 +23,13 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from dualgap.concurrency import gather_results, get_loop_time, map_concurrently, run_blocking
 from dualgap.errors import UnavailableError
+from dualgap.runtime.concurrency import (
+    gather_results,
+    get_loop_time,
+    map_concurrently,
+    run_blocking,
+)
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
     NO_SCAN_ID,
@@ -31,7 +37,7 @@ from dualgap.storage.blob_messages import (
     BlobRange,
     DeleteBlobs,
     ListBlobs,
-    ProtectedStamps,
+    ProtectedWriteSequences,
     ReplicateBlobs,
     ScanId,
 )
@@ -69,7 +75,7 @@ class MaintenanceReport(msgspec.Struct, frozen=True):
 @dataclass
 class _Replicas:
     length: int
-    stamps: dict[str, int] = field(default_factory=dict)  # by server address
+    write_sequences: dict[str, int] = field(default_factory=dict)  # by server address
 
 
 class _CopyGroup(NamedTuple):
@@ -77,28 +83,28 @@ class _CopyGroup(NamedTuple):
 
     source: str
     is_rewrite: bool
-    stamp: int
+    write_sequence: int
 
 
 async def maintain_blobs(
     blobs: BlobClient,
     referenced: Collection[Digest],
-    horizon: int,
-    leased_stamps: tuple[int, ...] = (),
+    gc_watermark: int,
+    leased_write_sequences: tuple[int, ...] = (),
     repairs_staged: bool = False,
     scan_id: ScanId = NO_SCAN_ID,
     confirm_references: ReferenceReader | None = None,
 ) -> MaintenanceReport:
     """Run one pass. Unreachable servers are skipped.
 
-    The caller has committed horizon and leased_stamps, and later commits add only blobs that are in
-    referenced or have a protected stamp. Unreferenced blobs with such a stamp are *staged*: an open
-    import or attempt may still commit them. With repairs_staged they count as referenced.
-    confirm_references returns the references once all commits that have begun are complete, and
-    raises UnavailableError in a deposed leader.
+    The caller has committed gc_watermark and leased_write_sequences, and later commits add only
+    blobs that are in referenced or have a protected write sequence. Unreferenced blobs with such a
+    write sequence are *staged*: an open import or attempt may still commit them. With
+    repairs_staged they count as referenced. confirm_references returns the references once all
+    commits that have begun are complete, and raises UnavailableError in a deposed leader.
     """
-    stamps = ProtectedStamps(horizon, leased_stamps)
-    maintenance = _MaintenancePass(blobs, referenced, stamps, repairs_staged, scan_id)
+    write_sequences = ProtectedWriteSequences(gc_watermark, leased_write_sequences)
+    maintenance = _MaintenancePass(blobs, referenced, write_sequences, repairs_staged, scan_id)
     return await maintenance.run_pass(confirm_references)
 
 
@@ -107,15 +113,15 @@ class _MaintenancePass:
         self,
         blobs: BlobClient,
         referenced: Collection[Digest],
-        protected_stamps: ProtectedStamps,
+        protected_write_sequences: ProtectedWriteSequences,
         repairs_staged: bool,
         scan_id: ScanId,
     ) -> None:
         self._network = blobs.network
         self._server_set = blobs.server_set
         self._referenced = frozenset(referenced)
-        self._protected_stamps = protected_stamps
-        self._horizon = protected_stamps.horizon
+        self._protected_write_sequences = protected_write_sequences
+        self._gc_watermark = protected_write_sequences.gc_watermark
         self._repairs_staged = repairs_staged
         self._scan_id = scan_id
         self._start_time = get_loop_time()
@@ -176,54 +182,68 @@ class _MaintenancePass:
             return
         if not server.is_draining:
             self._servers[server.address] = server
-        for digest, stamp, length in listing:
+        for digest, write_sequence, length in listing:
             self._stored_byte_count += max(0, length)
             if digest not in self._referenced:
-                if stamp not in self._protected_stamps:
+                if write_sequence not in self._protected_write_sequences:
                     unconfirmed = self._unconfirmed_garbage.setdefault(server.address, [])
-                    unconfirmed.append((digest, stamp, length))
+                    unconfirmed.append((digest, write_sequence, length))
                     continue
                 if not self._repairs_staged:
                     continue
             if length == UNREADABLE_LENGTH:
                 self._unreadable.setdefault(digest, []).append(server.address)
-                if digest in self._replicas and server.address in self._replicas[digest].stamps:
+                if (
+                    digest in self._replicas
+                    and server.address in self._replicas[digest].write_sequences
+                ):
                     self._unsynced.setdefault(digest, []).append(server.address)
                 continue
             if digest not in self._replicas:
                 self._replicas[digest] = _Replicas(length)
-            self._replicas[digest].stamps[server.address] = stamp
+            self._replicas[digest].write_sequences[server.address] = write_sequence
 
     async def _delete_garbage(self, address: str, listing: list[tuple[Digest, int, int]]) -> None:
         if listing:
             lengths = {digest: max(0, length) for digest, _, length in listing}
-            stamps = {digest: stamp for digest, stamp, _ in listing}
-            await self._delete_blobs(address, lengths, stamps)
+            write_sequences = {digest: write_sequence for digest, write_sequence, _ in listing}
+            await self._delete_blobs(address, lengths, write_sequences)
 
     async def _delete_blobs(
-        self, address: str, lengths: dict[Digest, int], listed_stamps: dict[Digest, int]
+        self, address: str, lengths: dict[Digest, int], listed_write_sequences: dict[Digest, int]
     ) -> None:
-        request = DeleteBlobs(list(lengths), self._protected_stamps, self._scan_id, listed_stamps)
+        request = DeleteBlobs(
+            list(lengths), self._protected_write_sequences, self._scan_id, listed_write_sequences
+        )
         if deleted_count := await self._call_server(address, request, UPDATE_TIMEOUT):
             self._deleted_count += deleted_count
             self._stored_byte_count -= sum(lengths.values())
 
-    def _list_holders(self, digest: Digest) -> list[ServerInfo]:
+    def _list_replicas(self, digest: Digest) -> list[ServerInfo]:
         """An unsynced copy can be the source of another one, but is no replica."""
         excluded = self._unsynced.get(digest, ())
-        addresses = (item for item in self._replicas[digest].stamps if item not in excluded)
+        addresses = (
+            item for item in self._replicas[digest].write_sequences if item not in excluded
+        )
         return [self._servers[address] for address in addresses if address in self._servers]
 
     def _count_required_copies(self, digest: Digest) -> int:
         """Return how many more replicas give replica_count, in as many zones as possible."""
-        holders, replica_count = self._list_holders(digest), self._server_set.replica_count
-        zones = {server.zone for server in holders}
+        replicas, replica_count = self._list_replicas(digest), self._server_set.replica_count
+        zones = {server.zone for server in replicas}
         zone_count = min(replica_count, len(zones | self._writable_zones))
-        return max(0, replica_count - len(holders), zone_count - len(zones))
+        return max(0, replica_count - len(replicas), zone_count - len(zones))
 
-    def _find_protected_stamp(self, digest: Digest) -> int | None:
-        stamps = self._replicas[digest].stamps.values()
-        return max((stamp for stamp in stamps if stamp in self._protected_stamps), default=None)
+    def _find_protected_write_sequence(self, digest: Digest) -> int | None:
+        write_sequences = self._replicas[digest].write_sequences.values()
+        return max(
+            (
+                write_sequence
+                for write_sequence in write_sequences
+                if write_sequence in self._protected_write_sequences
+            ),
+            default=None,
+        )
 
     def _plan_copies(self) -> list[Digest]:
         """Fill _copies and _retained, and return the under-replicated blobs."""
@@ -233,22 +253,22 @@ class _MaintenancePass:
         counts = (
             (count, digest)
             for digest in self._replicas
-            if (count := len(self._list_holders(digest))) != replica_count
+            if (count := len(self._list_replicas(digest))) != replica_count
             or digest in self._unreadable
             or self._count_required_copies(digest)
         )
         deficient = []
         # Blobs with the fewest replicas come first, because the size of a pass is limited.
         for _, digest in sorted(counts):
-            holders = self._list_holders(digest)
-            stamps = self._replicas[digest].stamps
+            replicas = self._list_replicas(digest)
+            write_sequences = self._replicas[digest].write_sequences
             if copy_count := self._count_required_copies(digest):
                 deficient.append(digest)
-                others = (server for server in writable if server.address not in stamps)
+                others = (server for server in writable if server.address not in write_sequences)
                 ranked = rank_servers(others, digest)
-                self._add_copies(digest, select_servers(ranked, copy_count, holders))
-            elif self._find_protected_stamp(digest) is None:
-                ranked = rank_servers(holders, digest)
+                self._add_copies(digest, select_servers(ranked, copy_count, replicas))
+            elif self._find_protected_write_sequence(digest) is None:
+                ranked = rank_servers(replicas, digest)
                 ranked.sort(key=lambda server: not server.is_writable)
                 retained = select_servers(ranked, replica_count)
                 self._retained[digest] = [server.address for server in retained]
@@ -261,13 +281,13 @@ class _MaintenancePass:
         if any(sizes[target.address] >= MAX_COPY_SIZE_PER_SERVER for target in targets):
             return
         # The source varies between passes, so that one broken link cannot block a repair.
-        sources = sorted(replicas.stamps)
+        sources = sorted(replicas.write_sequences)
         source = sources[xxh3_64_intdigest(f"{digest}{self._start_time}".encode()) % len(sources)]
-        # An import protects exactly its own stamp, so a higher one would expire earlier.
-        stamp = self._find_protected_stamp(digest) or self._horizon
+        # An import protects exactly its own write sequence, so a higher one would expire earlier.
+        write_sequence = self._find_protected_write_sequence(digest) or self._gc_watermark
         for target in targets:
             sizes[target.address] += replicas.length
-            group = _CopyGroup(source, target.address in replicas.stamps, stamp)
+            group = _CopyGroup(source, target.address in replicas.write_sequences, write_sequence)
             ranges = self._copies.setdefault(target.address, {}).setdefault(group, [])
             ranges.append(BlobRange(digest, 0, replicas.length, digest))
 
@@ -280,7 +300,9 @@ class _MaintenancePass:
                 # Failures with two sources indicate a faulty target.
                 if group.source in failed_sources or len(failed_sources) > 1:
                     return
-                request = ReplicateBlobs([item.blob for item in batch], group.source, group.stamp)
+                request = ReplicateBlobs(
+                    [item.blob for item in batch], group.source, group.write_sequence
+                )
                 stored = await self._call_server(target, request, UPDATE_TIMEOUT)
                 if stored is None:
                     failed_sources.add(group.source)
@@ -293,16 +315,16 @@ class _MaintenancePass:
 
     def _confirm_replica(self, digest: Digest, address: str) -> None:
         replicas = self._replicas[digest]
-        if address not in replicas.stamps:
+        if address not in replicas.write_sequences:
             self._stored_byte_count += replicas.length
-        replicas.stamps.setdefault(address, self._horizon)
+        replicas.write_sequences.setdefault(address, self._gc_watermark)
         self._confirmed.add((digest, address))
 
     async def _delete_surplus(self) -> None:
         surplus: defaultdict[str, dict[Digest, int]] = defaultdict(dict)
         for digest, retained in self._retained.items():
             if all((digest, address) in self._confirmed for address in retained):
-                for server in self._list_holders(digest):
+                for server in self._list_replicas(digest):
                     if server.address not in retained:
                         surplus[server.address][digest] = self._replicas[digest].length
                 for address in self._unreadable.get(digest, ()):

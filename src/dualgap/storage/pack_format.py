@@ -12,7 +12,7 @@ from dualgap.storage.digests import Digest, compute_digest
 from dualgap.storage.disk import Disk
 
 FORMAT_VERSION = 1
-HEADER_FIELDS = struct.Struct("<B16sqQ")  # format version, digest, stamp, content length
+HEADER_FIELDS = struct.Struct("<B16sqQ")  # format version, digest, write sequence, content length
 HEADER_SIZE = HEADER_FIELDS.size + 8
 SCAN_BUFFER_SIZE = 16 << 10
 PAGE_SIZE = 4 << 10
@@ -21,16 +21,16 @@ HEADER_PATTERN = re.compile(rb"\x01(?=.{29}\x00{3}.{8})", re.DOTALL)
 
 
 class PackEntry(NamedTuple):
-    """The location of a blob's content, and its stamp."""
+    """The location of a blob's content, and its write sequence."""
 
     file_name: str
     offset: int
     length: int
-    stamp: int
+    write_sequence: int
 
 
-def encode_header(digest: Digest, stamp: int, length: int) -> bytes:
-    fields = HEADER_FIELDS.pack(FORMAT_VERSION, bytes.fromhex(digest), stamp, length)
+def encode_header(digest: Digest, write_sequence: int, length: int) -> bytes:
+    fields = HEADER_FIELDS.pack(FORMAT_VERSION, bytes.fromhex(digest), write_sequence, length)
     return fields + xxh3_64_digest(fields)
 
 
@@ -73,12 +73,13 @@ class _PackScanner:
             if content_offset > buffer_offset + len(buffer):
                 buffer, buffer_offset = self._read_bytes(offset, SCAN_BUFFER_SIZE), offset
             header = buffer[offset - buffer_offset : content_offset - buffer_offset]
-            format_version, digest, stamp, length = HEADER_FIELDS.unpack_from(header)
+            format_version, digest, write_sequence, length = HEADER_FIELDS.unpack_from(header)
             if not _is_header_intact(header):
                 offset = self._find_intact_entry(content_offset)
                 content = self._read_bytes(content_offset, offset - content_offset)
                 actual_digest = compute_digest(content)
-                # Either field confirms where the content ends. The stamp cannot be confirmed.
+                # Either field confirms where the content ends. The write sequence cannot be
+                # confirmed.
                 if content and (len(content) == length or actual_digest == digest.hex()):
                     yield actual_digest, PackEntry(self._file_name, content_offset, len(content), 0)
                 continue
@@ -89,7 +90,10 @@ class _PackScanner:
                 )
             offset = content_offset + length
             if offset <= self._file_size:
-                yield digest.hex(), PackEntry(self._file_name, content_offset, length, stamp)
+                yield (
+                    digest.hex(),
+                    PackEntry(self._file_name, content_offset, length, write_sequence),
+                )
 
     def _find_intact_entry(self, start_offset: int) -> int:
         """Return the offset of the next entry with a valid checksum and digest, or the file size.

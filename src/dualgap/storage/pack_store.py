@@ -22,7 +22,8 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from dualgap.concurrency import get_loop_time, run_disk_operation
+from dualgap.runtime.concurrency import get_loop_time, run_disk_operation
+from dualgap.runtime.tasks import Batcher
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk
 from dualgap.storage.pack_format import (
@@ -33,7 +34,6 @@ from dualgap.storage.pack_format import (
     scan_pack,
 )
 from dualgap.storage.record_files import create_empty_file
-from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
 
@@ -54,9 +54,9 @@ TRANSIENT_ERROR_SECONDS = 120.0
 Extent = tuple[Digest, int, int]  # blob, offset, length
 
 
-class StampedBlob(NamedTuple):
+class SequencedBlob(NamedTuple):
     digest: Digest
-    stamp: int
+    write_sequence: int
     content: Buffer
 
 
@@ -135,8 +135,8 @@ class PackStore:
                 pack.is_synced = False
                 self._add_marker(name + UNSYNCED_SUFFIX)
                 self._try_save_marker(name + UNSYNCED_SUFFIX)
-            is_marked = not pack.is_synced or name + UNVERIFIED_SUFFIX in marker_names
-            self._load_pack(name, may_be_torn=is_marked or name in recent_names)
+            is_acknowledged = not pack.is_synced or name + UNVERIFIED_SUFFIX in marker_names
+            self._load_pack(name, may_be_torn=is_acknowledged or name in recent_names)
         for name in sorted(marker_names - self._is_marker_durable.keys()):
             with contextlib.suppress(OSError):
                 self._disk.delete_file(name)
@@ -187,9 +187,9 @@ class PackStore:
             if result is not None:
                 self._read_error_times.setdefault(digest, -math.inf)
 
-    def get_stamp(self, digest: Digest) -> int | None:
-        """Return the highest stamp of the blob's copies, or None if there is no copy."""
-        return max((entry.stamp for entry in self._list_copies(digest)), default=None)
+    def get_write_sequence(self, digest: Digest) -> int | None:
+        """Return the highest write sequence of the blob's copies, or None if there is no copy."""
+        return max((entry.write_sequence for entry in self._list_copies(digest)), default=None)
 
     def list_unreadable_blobs(self) -> list[Digest]:
         return [digest for digest in self._fallbacks if digest not in self.entries]
@@ -212,7 +212,7 @@ class PackStore:
             return True
         return any(pack.scanned_entries is not None for pack in self._packs.values())
 
-    async def write_blobs(self, blobs: Sequence[StampedBlob]) -> None:
+    async def write_blobs(self, blobs: Sequence[SequencedBlob]) -> None:
         """Store blobs. A duplicate is written again, which also replaces a corrupt copy."""
         if sum(len(blob.content) for blob in blobs) >= LARGE_WRITE_SIZE:
             await self._wait_for_old_writes()
@@ -239,7 +239,7 @@ class PackStore:
                 contents[index] = bytes(blob.content[offset : offset + length])
         return contents
 
-    async def read_blobs(self, digests: Iterable[Digest]) -> list[StampedBlob]:
+    async def read_blobs(self, digests: Iterable[Digest]) -> list[SequencedBlob]:
         """Return the intact blobs among digests, and remove the others from the index."""
         entries = {digest: self.entries[digest] for digest in digests if digest in self.entries}
         if not entries:
@@ -250,7 +250,7 @@ class PackStore:
         blobs = []
         for (digest, entry), result in zip(entries.items(), results, strict=True):
             if isinstance(result, bytes):
-                blobs.append(StampedBlob(digest, entry.stamp, result))
+                blobs.append(SequencedBlob(digest, entry.write_sequence, result))
             elif blob := await self._read_any_copy(digest):
                 blobs.append(blob)
         return blobs
@@ -285,19 +285,19 @@ class PackStore:
             self._pop_entry(digest)
         self._remove_fallbacks(digest)
 
-    async def reclaim_space(self, min_garbage_share: float = 0.5) -> None:
-        """Delete the packs with at least min_garbage_share, after rewriting their live blobs.
+    async def reclaim_space(self, min_garbage_fraction: float = 0.5) -> None:
+        """Delete the packs with at least min_garbage_fraction, after rewriting their live blobs.
 
         Packs without live blobs come first, because they need no free space. The pack that receives
-        appends is included only with min_garbage_share=0.
+        appends is included only with min_garbage_fraction=0.
         """
         async with self._compaction_lock:
             sparse_packs = sorted(
                 (pack.live_size, name)
                 for name, pack in self._packs.items()
                 if pack.live_size < max(1, pack.size)
-                and pack.size - pack.live_size >= min_garbage_share * pack.size
-                and (name != self._shared_name or min_garbage_share == 0)
+                and pack.size - pack.live_size >= min_garbage_fraction * pack.size
+                and (name != self._shared_name or min_garbage_fraction == 0)
             )
             for _, name in sparse_packs:
                 if pack := self._packs.get(name):
@@ -366,7 +366,7 @@ class PackStore:
         ):
             await asyncio.sleep(PENDING_WRITE_POLL_SECONDS)
 
-    async def _append_batch(self, batch: list[Sequence[StampedBlob]]) -> None:
+    async def _append_batch(self, batch: list[Sequence[SequencedBlob]]) -> None:
         pack = self._packs.get(self._shared_name)
         if (
             pack is None
@@ -377,15 +377,17 @@ class PackStore:
             self._shared_name = self._allocate_name()
         await self._write_pack(self._shared_name, [blob for blobs in batch for blob in blobs])
 
-    async def _write_pack(self, name: str, blobs: Sequence[StampedBlob]) -> None:
+    async def _write_pack(self, name: str, blobs: Sequence[SequencedBlob]) -> None:
         pack = self._packs.get(name) or _Pack()
         end_offset = pack.size
         parts: list[Buffer] = []
         written = []
-        for digest, stamp, content in blobs:
-            stamp = max(stamp, self.get_stamp(digest) or 0)
-            parts += encode_header(digest, stamp, len(content)), content
-            written.append((digest, PackEntry(name, end_offset + HEADER_SIZE, len(content), stamp)))
+        for digest, write_sequence, content in blobs:
+            write_sequence = max(write_sequence, self.get_write_sequence(digest) or 0)
+            parts += encode_header(digest, write_sequence, len(content)), content
+            written.append(
+                (digest, PackEntry(name, end_offset + HEADER_SIZE, len(content), write_sequence))
+            )
             end_offset += HEADER_SIZE + len(content)
         pack.is_being_written, self.last_write_time = True, get_loop_time()
         try:
@@ -400,7 +402,10 @@ class PackStore:
             self._packs[name] = pack
         superseded = [entry for digest, _ in written for entry in self._list_copies(digest)]
         for digest, entry in written:
-            if digest not in self.entries or self.entries[digest].stamp <= entry.stamp:
+            if (
+                digest not in self.entries
+                or self.entries[digest].write_sequence <= entry.write_sequence
+            ):
                 self.remove_blob(digest)
                 self._insert_entry(digest, entry)
         for entry in superseded:
@@ -474,10 +479,10 @@ class PackStore:
 
     def _add_stored_copy(self, digest: Digest, entry: PackEntry) -> None:
         """Index a copy that may not be durable, and keep the indexed one as a fallback."""
-        stamp = max(entry.stamp, self.get_stamp(digest) or 0)
+        write_sequence = max(entry.write_sequence, self.get_write_sequence(digest) or 0)
         if digest in self.entries:
             self._demote_entry(digest)
-        self._insert_entry(digest, entry._replace(stamp=stamp))
+        self._insert_entry(digest, entry._replace(write_sequence=write_sequence))
 
     def _promote_fallback(self, digest: Digest, entry: PackEntry) -> None:
         logger.info("blob_recovered digest=%s file=%s", digest, entry.file_name)
@@ -487,7 +492,7 @@ class PackStore:
         if not self._fallbacks[digest]:
             self._remove_fallbacks(digest)
 
-    async def _read_any_copy(self, digest: Digest) -> StampedBlob | None:
+    async def _read_any_copy(self, digest: Digest) -> SequencedBlob | None:
         """Try each copy once, and leave the first intact one in the index."""
         tried: set[PackEntry] = set()
         has_read_error = False
@@ -497,7 +502,7 @@ class PackStore:
             if isinstance(result, bytes):
                 if digest not in self.entries and entry in self._list_copies(digest):
                     self._promote_fallback(digest, entry)
-                return StampedBlob(digest, entry.stamp, result)
+                return SequencedBlob(digest, entry.write_sequence, result)
             has_read_error |= result is not None
             if self.entries.get(digest) == entry:
                 logger.warning(

@@ -62,13 +62,13 @@ class ServerSet(msgspec.Struct, frozen=True):
         servers = (replace(item, is_draining=item.node_id in node_ids) for item in self.servers)
         return replace(self, servers=tuple(servers))
 
-    def is_relay_faster(self, traffic_share: float) -> bool:
-        """Return whether servers should copy the blobs of a writer with this share of an import.
+    def is_relay_faster(self, traffic_fraction: float) -> bool:
+        """Return whether servers should copy the blobs of a writer with this fraction of an import.
 
         A direct writer sends replica_count copies. With relays, the servers together receive that
         many, and send as many again to each other and to the workers.
         """
-        return self.replica_count > 1 and traffic_share * len(self.servers) > 2
+        return self.replica_count > 1 and traffic_fraction * len(self.servers) > 2
 
 
 class GetServerSet(Request[ServerSet], frozen=True):

@@ -2,12 +2,12 @@
 
 import asyncio
 
-from dualgap.concurrency import get_loop_time
 from dualgap.errors import DiskFailureError, DiskFullError, UnavailableError
+from dualgap.runtime.concurrency import get_loop_time
+from dualgap.runtime.tasks import CompletionQueue
 from dualgap.storage.blob_messages import PutBlob
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
 from dualgap.storage.server_health import HedgeTimer, ServerHealth
-from dualgap.tasks import CompletionQueue
 
 # Each multiple of this size adds one hedge delay to the time that a put may take.
 HEDGE_UNIT_SIZE = 2 << 20

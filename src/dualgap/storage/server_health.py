@@ -1,10 +1,10 @@
 """What one client has observed about servers: typical latency, and which are unresponsive."""
 
-from dualgap.concurrency import get_loop_time
 from dualgap.errors import DiskFullError, UnavailableError
+from dualgap.runtime.concurrency import get_loop_time
+from dualgap.runtime.tasks import TaskSet
 from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.placement import ServerInfo
-from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Network, Reply, Request
 
 PROBE_INTERVAL = 1.0

@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from dualgap.data.byte_planes import decode_planes, encode_planes
-from dualgap.data.objective import Objective
-from dualgap.data.specification import FeatureSpecification
+from dualgap.model.objective import Objective
+from dualgap.rows.byte_planes import decode_planes, encode_planes
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.records import decode_record, encode_record
 

@@ -10,7 +10,7 @@ from typing import cast
 import msgspec
 
 from dualgap.errors import InvalidInputError, PermissionDeniedError, UnavailableError
-from dualgap.tasks import TaskSet
+from dualgap.runtime.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.connection import Connection, Endpoint

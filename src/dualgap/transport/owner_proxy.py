@@ -7,7 +7,7 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
-from dualgap.tasks import TaskSet
+from dualgap.runtime.tasks import TaskSet
 from dualgap.transport.listener import bind_socket
 from dualgap.transport.peer_users import find_peer_user_id, is_trusted_user
 

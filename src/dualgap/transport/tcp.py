@@ -12,7 +12,7 @@ from dualgap.errors import (
     InvalidInputError,
     UnavailableError,
 )
-from dualgap.tasks import TaskSet
+from dualgap.runtime.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Reply, Request, Router
 from dualgap.transport.connection import Connection, Endpoint, configure_transport

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from dualgap.errors import InvalidInputError
-from dualgap.fork_locks import delay_forks
+from dualgap.runtime.fork_locks import delay_forks
 from dualgap.transport.calls import Access
 
 AUTHORITY_FILE = "ca.pem"

@@ -6,11 +6,11 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from dualgap.errors import InternalError, UnavailableError
-from dualgap.protocol.messages import ReviseAttempt, RunAttempt
+from dualgap.training.messages import ReviseAttempt, RunAttempt
 
 Reply = TypeVar("Reply")
 RETRY_SECONDS = 0.1
-MIN_PASS_SHARE = 0.2
+MIN_PASS_FRACTION = 0.2
 
 
 class ShardUnavailableError(UnavailableError):
@@ -41,20 +41,21 @@ class AttemptControl:
                     call.reschedule(0)
 
     def create_clock(self, reserved_seconds: float) -> Callable[[], float]:
-        """Return a function for the elapsed share of the time of a pass that starts now.
+        """Return a function for the elapsed fraction of the time of a pass that starts now.
 
-        The pass ends reserved_seconds before the time limit, but gets MIN_PASS_SHARE of the limit.
+        The pass ends reserved_seconds before the time limit, but gets MIN_PASS_FRACTION of the
+        limit.
         """
         start_time = self._get_time()
 
-        def get_elapsed_share() -> float:
+        def get_elapsed_fraction() -> float:
             limit = self._state.time_limit_seconds
             seconds = max(
-                MIN_PASS_SHARE * limit, self._start_time + limit - reserved_seconds - start_time
+                MIN_PASS_FRACTION * limit, self._start_time + limit - reserved_seconds - start_time
             )
             return math.inf if self.is_superseded else (self._get_time() - start_time) / seconds
 
-        return get_elapsed_share
+        return get_elapsed_fraction
 
     async def call_shard(self, index: int, call: Callable[[str], Awaitable[Reply]]) -> Reply:
         """Repeat call with the shard's current address until it succeeds or the timeout ends."""

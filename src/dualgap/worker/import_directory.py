@@ -7,20 +7,20 @@ from contextlib import aclosing, contextmanager
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import run_blocking
-from dualgap.data.locations import Location, format_location, parse_location
 from dualgap.errors import InvalidInputError, PermissionDeniedError, UnavailableError
+from dualgap.files.locations import Location, format_location, parse_location
+from dualgap.ingest.import_planning import SourceDescription
 from dualgap.ingest.importer import write_partition
 from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParseResult, ParserPool
 from dualgap.node.context import NodeContext
-from dualgap.protocol.import_planning import SourceDescription
-from dualgap.protocol.records import Partition
-from dualgap.protocol.worker_operations import (
+from dualgap.operations.worker_operations import (
     DescribeWorkerFile,
     FileListing,
     ImportWorkerFile,
     ListWorkerFiles,
 )
+from dualgap.protocol.records import Partition
+from dualgap.runtime.concurrency import run_blocking
 from dualgap.storage.blob_client import BlobClient
 from dualgap.worker.file_listing import create_listing, locate_path
 

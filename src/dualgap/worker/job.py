@@ -6,20 +6,12 @@ from itertools import chain
 
 import xxhash
 
-from dualgap.concurrency import gather_results, run_blocking
+from dualgap.checkpoints.duals import DualArray, DualParent, encode_duals
 from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.node.duals import DualArray, DualParent, encode_duals
-from dualgap.node.phase_timer import PhaseTimer
-from dualgap.protocol.attempt import list_states
-from dualgap.protocol.manifest import Block, DualGroup
-from dualgap.protocol.messages import (
-    LoadBlocks,
-    ResendUpdate,
-    RunAttempt,
-    TransferFailure,
-    WorkerResult,
-)
+from dualgap.runtime.concurrency import gather_results, run_blocking
+from dualgap.runtime.phase_timer import PhaseTimer
+from dualgap.runtime.tasks import TaskSet
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.worker_solver import (
     StateMismatchError,
@@ -30,7 +22,15 @@ from dualgap.solver.local.worker_solver import (
 from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
-from dualgap.tasks import TaskSet
+from dualgap.training.attempt import list_states
+from dualgap.training.manifest import Block, DualGroup
+from dualgap.training.messages import (
+    LoadBlocks,
+    ResendUpdate,
+    RunAttempt,
+    TransferFailure,
+    WorkerResult,
+)
 from dualgap.worker.attempt_control import AttemptControl, ShardUnavailableError
 from dualgap.worker.row_store import RowStore, Selection
 from dualgap.worker.shard_exchange import ShardExchange
@@ -121,7 +121,9 @@ class WorkerJob:
                 transfers: list[Awaitable[object]] = []
                 if staged := await self._stage_duals(request, step, selected, result):
                     staged_group, dual_content = staged
-                    put = self._blobs.put_blob(dual_content, request.stamp, request.timeout)
+                    put = self._blobs.put_blob(
+                        dual_content, request.write_sequence, request.timeout
+                    )
                     transfers.append(tasks.start_task(put))
                 if request.phase == "pass":
                     result = await store.run_solver(WorkerSolver.encode_updates, result)

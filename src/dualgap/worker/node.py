@@ -5,13 +5,22 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from dualgap.concurrency import await_with_check, gather_results, get_loop_time, start_shared_task
 from dualgap.errors import UnavailableError
+from dualgap.membership.heartbeats import AttemptId, NodeLoad
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
-from dualgap.node.retries import retry_unavailable
-from dualgap.protocol.heartbeats import AttemptId, NodeLoad
-from dualgap.protocol.messages import (
+from dualgap.runtime.concurrency import (
+    await_with_check,
+    gather_results,
+    get_loop_time,
+    start_shared_task,
+)
+from dualgap.runtime.retries import retry_unavailable
+from dualgap.runtime.tasks import TaskSet
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.digests import Digest
+from dualgap.storage.disk import Disk
+from dualgap.training.messages import (
     LoadBlocks,
     LoadReport,
     PreloadBlocks,
@@ -21,10 +30,6 @@ from dualgap.protocol.messages import (
     TransferFailure,
     WorkerResult,
 )
-from dualgap.storage.block_cache import BlockCache
-from dualgap.storage.digests import Digest
-from dualgap.storage.disk import Disk
-from dualgap.tasks import TaskSet
 from dualgap.worker.attempt_control import AttemptControl
 from dualgap.worker.free_memory import trim_heap
 from dualgap.worker.job import WorkerJob

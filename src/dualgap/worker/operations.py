@@ -10,31 +10,36 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import has_task_failed, map_concurrently, run_blocking, start_shared_task
-from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums
-from dualgap.node.audit_tasks import RETRY_TIMEOUT, AuditTasks
-from dualgap.node.block_groups import batch_blocks, decode_batch
+from dualgap.checkpoints.stored_models import read_model
+from dualgap.model.metrics import MetricSums, compute_metric_sums, merge_metric_sums
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
-from dualgap.node.stored_models import read_model
-from dualgap.node.worker_calls import run_operation
-from dualgap.protocol.api import NodeStatus
-from dualgap.protocol.manifest import Block
-from dualgap.protocol.worker_operations import (
+from dualgap.operations.audit_tasks import RETRY_TIMEOUT, AuditTasks
+from dualgap.operations.block_groups import batch_blocks, decode_batch
+from dualgap.operations.worker_calls import run_operation
+from dualgap.operations.worker_operations import (
     POLL_SECONDS,
     AuditShard,
-    AuditShare,
+    AuditSplit,
     BlockMetrics,
     DescribeWorkerFile,
     EvaluateVersion,
     ImportWorkerFile,
     ListWorkerFiles,
-    ShareResult,
+    SplitResult,
     SumLosses,
+)
+from dualgap.protocol.api import NodeStatus
+from dualgap.runtime.concurrency import (
+    has_task_failed,
+    map_concurrently,
+    run_blocking,
+    start_shared_task,
 )
 from dualgap.solver.certificate.audit import ShardAudit
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
+from dualgap.training.manifest import Block
 from dualgap.transport.calls import Access, Network
 from dualgap.worker.import_directory import ImportDirectory
 
@@ -70,15 +75,15 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
     for request_type, handler in handlers.items():
         context.router.add_handler(request_type, partial(poll_operation, handler), Access.OPERATOR)
 
-    async def poll_share(request: AuditShare) -> ShareResult | None:
-        if (result := await poll_operation(audits.audit_share, request)) is None:
+    async def poll_split(request: AuditSplit) -> SplitResult | None:
+        if (result := await poll_operation(audits.audit_split, request)) is None:
             return None
         rows, updates = result
-        return ShareResult(
+        return SplitResult(
             rows, b"" if request.shard_index is None else updates[request.shard_index]
         )
 
-    context.router.add_handler(AuditShare, poll_share, Access.OPERATOR)
+    context.router.add_handler(AuditSplit, poll_split, Access.OPERATOR)
 
 
 @dataclass
@@ -121,12 +126,12 @@ class _PolledOperations:
 
 
 async def _audit_shard(network: Network, audits: AuditTasks, request: AuditShard) -> ShardAudit:
-    async def read_update(worker: NodeStatus, share: AuditShare) -> bytes:
-        share = replace(share, shard_index=request.shard_index)
-        return (await run_operation(network, [worker], share, RETRY_TIMEOUT)).update
+    async def read_update(worker: NodeStatus, split: AuditSplit) -> bytes:
+        split = replace(split, shard_index=request.shard_index)
+        return (await run_operation(network, [worker], split, RETRY_TIMEOUT)).update
 
-    updates = [partial(read_update, *source) for source in request.shares]
-    return await audits.audit_shard(request.shares[0][1].manifest, request.shard_index, updates)
+    updates = [partial(read_update, *source) for source in request.splits]
+    return await audits.audit_shard(request.splits[0][1].manifest, request.shard_index, updates)
 
 
 async def _evaluate_version(

@@ -9,19 +9,19 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 
-from dualgap.concurrency import map_concurrently, run_blocking
+from dualgap.checkpoints.duals import DualArray, Duals, read_duals
 from dualgap.errors import MemoryFullError
-from dualgap.node.block_groups import decode_groups, split_blocks
 from dualgap.node.context import NodeContext
-from dualgap.node.duals import DualArray, Duals, read_duals
-from dualgap.protocol.manifest import Block, DualGroup, select_block
-from dualgap.protocol.memory import estimate_row_bytes, require_memory
+from dualgap.operations.block_groups import decode_groups, split_blocks
+from dualgap.runtime.concurrency import map_concurrently, run_blocking
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest
+from dualgap.training.manifest import Block, DualGroup, select_block
+from dualgap.training.memory import estimate_row_bytes, require_memory
 
 logger = logging.getLogger(__name__)
 Parameters = ParamSpec("Parameters")
@@ -36,8 +36,8 @@ CONCURRENT_READ_BATCHES = 3
 CACHED_JOB_COUNT = 3
 # Features keep their numbers when their rows leave, until the rows have been replaced this often.
 MAX_TURNOVER = 2
-# Rows that no job needs yet may fill this share of the memory.
-MAX_PRELOADED_MEMORY_SHARE = 0.6
+# Rows that no job needs yet may fill this fraction of the memory.
+MAX_PRELOADED_MEMORY_FRACTION = 0.6
 
 
 class Selection:
@@ -147,7 +147,7 @@ class RowStore:
         """Like load_rows, for an import. A job with other dense features reads the rows again."""
         blocks, available = self._list_missing_blocks(blocks), self._context.memory_byte_count
         required = self._estimate_bytes([*self.blocks.values(), *blocks])
-        if available and required > MAX_PRELOADED_MEMORY_SHARE * available:
+        if available and required > MAX_PRELOADED_MEMORY_FRACTION * available:
             return 0
         return await self.load_rows(blocks, None)
 

@@ -5,21 +5,21 @@ from collections.abc import Hashable, Sequence
 from contextlib import suppress
 from functools import partial
 
-from dualgap.concurrency import gather_results
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.protocol.messages import (
+from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.tasks import TaskSet
+from dualgap.solver.kernels.arrays import Buffer
+from dualgap.solver.local.model import ModelPayloads
+from dualgap.solver.shard.state import COLUMNS_PART, MODEL_PART
+from dualgap.storage.digests import compute_digest
+from dualgap.training.messages import (
     PullModel,
     PullParts,
     PushUpdate,
     RunAttempt,
     ShardReference,
 )
-from dualgap.solver.kernels.arrays import Buffer
-from dualgap.solver.local.model import ModelPayloads
-from dualgap.solver.shard.state import COLUMNS_PART, MODEL_PART
-from dualgap.storage.digests import compute_digest
-from dualgap.tasks import TaskSet
 from dualgap.worker.attempt_control import AttemptControl
 
 

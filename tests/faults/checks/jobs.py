@@ -8,7 +8,7 @@ from tests.faults.checks.observations import (
     HighWaterMark,
     Record,
     Rounds,
-    is_model_withheld,
+    is_model_unpublished,
     is_round_omitted,
     list_committed_versions,
     list_final_rounds,
@@ -55,7 +55,7 @@ def check_job_progress(observations: list[tuple[Event, Record]], report: Report)
     finished = [item for item in observations if item[1]["state"] not in ACTIVE_STATES]
     end_event, result = min(finished, key=lambda item: item[0].end, default=(None, None))
     for event, job in observations:
-        earlier, round_count = round_counts.get_mark(event.start)
+        earlier, round_count = round_counts.get_high_water_mark(event.start)
         if job["rounds"] < round_count:
             report.add_violation(
                 "round_lost",
@@ -89,16 +89,16 @@ def check_round_history(event: Event, job: Record, recorded_rounds: Rounds, repo
 
 
 def has_consecutive_versions(job: Record, recorded_rounds: Rounds) -> bool:
-    """From the first model on, each round takes the next number or is recorded as withheld."""
+    """From the first model on, each round takes the next number or is recorded as unpublished."""
     records = job["round_history"]
     for record in itertools.dropwhile(lambda record: not record["version"], records):
         if not record["version"] or record["version"]["round"] != record["round"]:
             return False
     rounds = recorded_rounds | {record["round"]: record for record in list_final_rounds(job)}
-    withheld_rounds = sorted(number for number in rounds if is_model_withheld(rounds[number]))
+    unpublished_rounds = sorted(number for number in rounds if is_model_unpublished(rounds[number]))
     versions = list_committed_versions({"round_history": [*rounds.values(), *records[-1:]]})
     offsets = {
-        version["version"] - version["round"] + bisect.bisect(withheld_rounds, version["round"])
+        version["version"] - version["round"] + bisect.bisect(unpublished_rounds, version["round"])
         for version in versions
     }
     return len(offsets) <= 1

@@ -28,7 +28,7 @@ class HighWaterMark:
             itertools.accumulate(ordered, lambda best, item: item if item[1] > best[1] else best)
         )
 
-    def get_mark(self, time: float) -> tuple[Event | None, int]:
+    def get_high_water_mark(self, time: float) -> tuple[Event | None, int]:
         """Return the largest value observed before time and its event, or (None, 0)."""
         index = bisect.bisect_left(self._end_times, time)
         return self._maxima[index - 1] if index else (None, 0)
@@ -61,12 +61,12 @@ def merge_rounds(history: History) -> dict[str, Rounds]:
     return rounds
 
 
-def is_model_withheld(record: Record | None) -> bool:
+def is_model_unpublished(record: Record | None) -> bool:
     return bool(record and record["version"] and not record["version"]["version"])
 
 
 def list_committed_versions(job: Record) -> list[Record]:
-    """Omit withheld models, which have the number 0 and which no read may return."""
+    """Omit unpublished models, which have the number 0 and which no read may return."""
     versions = (record["version"] for record in job.get("round_history", ()))
     return [version for version in versions if version and version["version"]]
 

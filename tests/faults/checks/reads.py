@@ -50,7 +50,9 @@ def check_real_time_order(requests: list[Event], versions: Observations, report:
             continue
         report.counts[f"answered_{event.kind}s"] += 1
         selector = get_selector(event)
-        earlier, mark = (certified if selector == "certified" else latest).get_mark(event.start)
+        earlier, mark = (certified if selector == "certified" else latest).get_high_water_mark(
+            event.start
+        )
         if event.status == 404:
             if mark >= (int(selector) if selector.isdecimal() else 1):
                 report.add_violation("version_lost", f"{event}, but {earlier} returned {mark}")

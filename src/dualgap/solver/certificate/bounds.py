@@ -20,7 +20,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import (
     DUAL_MAGNITUDE,
     DUAL_SUM,
@@ -56,10 +56,10 @@ def choose_intercept_repair(
         return DualRepair(1.0, -dual_sum / upper_sum, 0.0)
     # A convex combination with the feasible point that has all duals at one of their limits.
     if dual_sum > 0:
-        share = dual_sum / (dual_sum + lower_sum)
-        return DualRepair(1 - share, 0.0, share)
-    share = dual_sum / (dual_sum - upper_sum)
-    return DualRepair(1 - share, share, 0.0)
+        fraction = dual_sum / (dual_sum + lower_sum)
+        return DualRepair(1 - fraction, 0.0, fraction)
+    fraction = dual_sum / (dual_sum - upper_sum)
+    return DualRepair(1 - fraction, fraction, 0.0)
 
 
 def summarize_columns(
@@ -71,10 +71,10 @@ def summarize_columns(
 ) -> ColumnSummary:
     """The first unpenalized_count columns, the intercept or none, have v' = 0."""
     penalties = sums.problem.l1, sums.problem.l2
-    shared, errors = sums.repair_shared(repair)
+    dual_aggregate, errors = sums.repair_dual_aggregate(repair)
     if tolerances:
         errors -= np.frombuffer(tolerances)
-    arrays = shared, errors, sums.bound_norms(), weights
+    arrays = dual_aggregate, errors, sums.bound_norms(), weights
     return ColumnSummary(*sum_column_terms(*penalties, unpenalized_count, *arrays))
 
 
@@ -83,7 +83,7 @@ def sum_column_terms(
     l1: float,
     l2: float,
     unpenalized_count: int,
-    shared: Floats,
+    dual_aggregate: Floats,
     errors: Floats,
     norms: Floats,
     weights: Floats,
@@ -94,11 +94,11 @@ def sum_column_terms(
         margin_norm += abs(weights[index]) * norms[index]
         nonzero_count += weights[index] != 0
         if index >= unpenalized_count:
-            magnitude = max(abs(shared[index]) + errors[index], 0.0)
+            magnitude = max(abs(dual_aggregate[index]) + errors[index], 0.0)
             penalty += compute_penalty(weights[index], l1, l2)
             conjugate += compute_conjugate(magnitude, l1, l2) if l2 else 0.0
             max_magnitude = max(max_magnitude, magnitude)
-            product += shared[index] * weights[index]
+            product += dual_aggregate[index] * weights[index]
     return penalty, conjugate, max_magnitude, product, margin_norm, nonzero_count
 
 

@@ -11,12 +11,12 @@ from dualgap.solver.problem import Problem
 
 _STARTING_DUAL_BITS = 8
 # The squared quantum, the gap that it leaves, and the grid of the drifts, relative to the error.
-_QUANTUM_SHARE, _ROUNDING_SHARE, _DRIFT_RESOLUTION = 0.03, 0.005, 0.6
+_QUANTUM_FRACTION, _ROUNDING_FRACTION, _DRIFT_RESOLUTION = 0.03, 0.005, 0.6
 # On the finest grid, a column can contribute 2,048 times a typical margin.
 _MIN_RESOLUTION = 2.0**-50
-# Below this share of the target gap, the error falls by a bounded factor per step, so that one
+# Below this fraction of the target gap, the error falls by a bounded factor per step, so that one
 # step without movement does not refine the grids for the rest of the job.
-_MIN_ERROR_SHARE, _MIN_ERROR_DECAY = 1e-4, 0.5
+_MIN_ERROR_FRACTION, _MIN_ERROR_DECAY = 1e-4, 0.5
 
 
 class Precision(msgspec.Struct, frozen=True):
@@ -49,9 +49,9 @@ def refine_precision(
 ) -> Precision:
     """Refine the grids with the error, and whenever rounding accounts for too much of it."""
     gap = min(gap, precision.gap)
-    min_error = min(_MIN_ERROR_SHARE * problem.target_gap, _MIN_ERROR_DECAY * precision.error)
+    min_error = min(_MIN_ERROR_FRACTION * problem.target_gap, _MIN_ERROR_DECAY * precision.error)
     error = min(gap, max(min(error, precision.error), min_error))
-    quantum, max_residual = precision.quantum, _ROUNDING_SHARE * error
+    quantum, max_residual = precision.quantum, _ROUNDING_FRACTION * error
     if rounding_residual > max_residual:
         quantum *= max(1 / 16, min(0.5, math.sqrt(max_residual / rounding_residual)))
     return _limit_quantum(problem, replace(precision, gap=gap, error=error, quantum=quantum))
@@ -94,7 +94,7 @@ def _compute_tolerance(problem: Problem, precision: Precision, weight: float) ->
 def _limit_quantum(problem: Problem, precision: Precision) -> Precision:
     """Bound the cost of rounding noise both in the rows' dual terms and in g*(v)."""
     mean_weight = _get_mean_weight(problem)
-    weight = _QUANTUM_SHARE * mean_weight
+    weight = _QUANTUM_FRACTION * mean_weight
     row_limit = math.sqrt(precision.error * weight * mean_weight * problem.curvature)
     column_limit = _compute_tolerance(problem, precision, weight) / math.sqrt(precision.row_norm)
     return replace(precision, quantum=min(precision.quantum, row_limit, column_limit))

@@ -23,14 +23,16 @@ from dualgap.solver.problem import Problem
 
 # A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
 _MIN_NONZEROS_PER_ROUND, _ROW_COST_IN_NONZEROS, _MAX_PASS_COUNT = 1_000_000, 20, 256
-# The dense block's share of hessian_share, and the acceleration down to which its rho rises.
-_DENSE_PEAK_SHARE, _MIN_DENSE_ACCELERATION = 0.12, 0.3
-# The local momentum has half of its value after this many steps, and the anchor's at this share.
-_MOMENTUM_DELAY, _MOMENTUM_HESSIAN_SHARE = 1.5, 0.1
-# The first pass may omit this share of the target gap. At this absent_share, the momentum is 0.
-_MAX_OMITTED_GAP_SHARE, _MAX_ABSENT_SHARE = 0.03, 0.2
-# Slack is held once it costs about this share of the target gap, and F is this much larger at most.
-_SLACK_SHARE, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.48, 10.0, 10.0
+# The dense block's part of hessian_fraction, and the acceleration down to which its rho rises.
+_DENSE_PEAK_FRACTION, _MIN_DENSE_ACCELERATION = 0.12, 0.3
+# The local momentum has half of its value after this many steps, and the anchor's at this fraction.
+_MOMENTUM_DELAY, _MOMENTUM_HESSIAN_FRACTION = 1.5, 0.1
+# The first pass may omit this fraction of the target gap. At this absent_fraction, the momentum is
+# 0.
+_MAX_OMITTED_GAP_FRACTION, _MAX_ABSENT_FRACTION = 0.03, 0.2
+# Slack is held once it costs about this fraction of the target gap, and F is this much larger at
+# most.
+_SLACK_FRACTION, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.48, 10.0, 10.0
 # The running average of the weights moves by _AVERAGE_SCALE / t.
 _AVERAGE_SCALE, _MAX_AVERAGE_RATE = 7.0, 0.2
 
@@ -39,7 +41,7 @@ class Controller(msgspec.Struct, frozen=True):
     """min_error is the smallest sum so far of F and the movement of the weights."""
 
     rho_scale: float = 1.0
-    hessian_share: float = 0.0
+    hessian_fraction: float = msgspec.field(default=0.0, name="hessian_share")
     descent: rho.Descent = rho.Descent()
     min_error: float = math.inf
     margin_norm: float = 0.0
@@ -66,7 +68,7 @@ def plan_statistics(problem: Problem) -> Choice:
         curvature=problem.curvature,
         rho_scale=1.0,
         rho_exponent=Tuning(problem).rho_exponent,
-        hessian_share=rho.compute_min_share(problem, 1.0),
+        hessian_fraction=rho.compute_min_fraction(problem, 1.0),
     )
     passes = PassParameters(choose_starting_quantum(problem))
     return Choice(Controller(), AnchorRule(), proximal, passes)
@@ -77,7 +79,7 @@ def start_controller(
 ) -> Choice:
     controller = Controller(
         rho.choose_first_scale(problem, columns, thread_count, is_warm),
-        rho.WARM_SHARE if is_warm else rho.COLD_SHARE,
+        rho.WARM_FRACTION if is_warm else rho.COLD_FRACTION,
         margin_norm=columns.margin_norm,
         precision=create_precision(problem, columns.square_sum, columns.column_count),
     )
@@ -91,8 +93,8 @@ def update_controller(
     gap, error = row + feature, row + signals.movement
     safeguard = observe_progress(problem, controller.safeguard, gap, error, row)
     cost = max(signals.slack_cost, row / _MAX_HOLD_RESIDUAL_RATIO)
-    hold_share = min(1.0, _SLACK_SHARE * problem.target_gap / cost) ** _HOLD_EXPONENT
-    change = rho.compute_scale_change(problem, safeguard, signals, hold_share)
+    hold_fraction = min(1.0, _SLACK_FRACTION * problem.target_gap / cost) ** _HOLD_EXPONENT
+    change = rho.compute_scale_change(problem, safeguard, signals, hold_fraction)
     min_objective = controller.min_objective
     if signals.objective is not None:
         min_objective = min(min_objective, signals.objective)
@@ -100,15 +102,15 @@ def update_controller(
             change = max(0.0, change)
     step = safeguard.step_count
     # A descent suppresses F and the movement only while it lasts.
-    min_error = min(controller.min_error, math.inf if controller.descent.share else error)
+    min_error = min(controller.min_error, math.inf if controller.descent.fraction else error)
     # The rounding error of F must not stop the refinement of the grids.
     error = max(0.0, row - EPSILON * problem.constant_loss)
     error += signals.movement + signals.dual_movement
     descent = rho.choose_descent(problem, controller.descent, step, min_error, signals)
-    share = rho.choose_hessian_share(problem, controller.descent, step, min_error, signals)
+    fraction = rho.choose_hessian_fraction(problem, controller.descent, step, min_error, signals)
     controller = Controller(
-        controller.rho_scale * math.exp(0.0 if controller.descent.share else change),
-        descent.share or share,
+        controller.rho_scale * math.exp(0.0 if controller.descent.fraction else change),
+        descent.fraction or fraction,
         descent,
         min_error,
         signals.margin_norm,
@@ -117,7 +119,7 @@ def update_controller(
         safeguard,
         min_objective,
     )
-    return _choose_settings(problem, controller, hold_share, thread_count)
+    return _choose_settings(problem, controller, hold_fraction, thread_count)
 
 
 def count_passes(problem: Problem) -> int:
@@ -128,23 +130,23 @@ def count_passes(problem: Problem) -> int:
 def _choose_local_momentum(
     problem: Problem, controller: Controller, safeguard: Safeguard, signals: Signals
 ) -> float:
-    """The first pass moves each worker's share of v the most, and an omitted part would remain as
+    """The first pass moves each worker's part of v the most, and an omitted part would remain as
     that worker's error. A momentum of -1 equalizes the changes, so the worker catches up.
 
     Any other momentum would continue an absence, that correction or a descent as a disagreement.
     """
     step = safeguard.step_count
-    omitted = signals.absent_share * signals.dual_movement
-    if step == 1 and omitted > _MAX_OMITTED_GAP_SHARE * problem.target_gap:
+    omitted = signals.absent_fraction * signals.dual_movement
+    if step == 1 and omitted > _MAX_OMITTED_GAP_FRACTION * problem.target_gap:
         return -1.0
-    if controller.local_momentum < 0 or controller.descent.share:
+    if controller.local_momentum < 0 or controller.descent.fraction:
         return 0.0
-    share = max(0.0, 1 - signals.absent_share / _MAX_ABSENT_SHARE)
-    return share * Tuning(problem).local_momentum * step / (step + _MOMENTUM_DELAY)
+    fraction = max(0.0, 1 - signals.absent_fraction / _MAX_ABSENT_FRACTION)
+    return fraction * Tuning(problem).local_momentum * step / (step + _MOMENTUM_DELAY)
 
 
 def _choose_settings(
-    problem: Problem, controller: Controller, hold_share: float, thread_count: int
+    problem: Problem, controller: Controller, hold_fraction: float, thread_count: int
 ) -> Choice:
     weight_resolution, drift_resolution = choose_resolutions(problem, controller.precision)
     proximal = plan_statistics(problem).proximal._replace(
@@ -154,7 +156,7 @@ def _choose_settings(
     if problem.has_large_sparse_values:
         quantum = 1  # No REPAIR step removes the rounding errors of those columns.
     if problem.method == "anchored":
-        return _choose_anchored_settings(problem, controller, hold_share, proximal, quantum)
+        return _choose_anchored_settings(problem, controller, hold_fraction, proximal, quantum)
     # |w|_1 <= constant_loss / l1, so this l2 moves the optimum by less than the target gap.
     l2 = problem.l2 or (
         problem.target_gap * (problem.l1 / problem.constant_loss) ** 2 / problem.weight_sum
@@ -168,26 +170,26 @@ def _choose_settings(
 def _choose_anchored_settings(
     problem: Problem,
     controller: Controller,
-    hold_share: float,
+    hold_fraction: float,
     proximal: ProximalParameters,
     quantum: int,
 ) -> Choice:
     tuning, safeguard = Tuning(problem), controller.safeguard
-    step, step_share = safeguard.step_count, safeguard.step_share
+    step, step_fraction = safeguard.step_count, safeguard.step_fraction
     # The fallback has none of the heuristics that these factors multiply.
-    enabled = float(step_share == 1)
+    enabled = float(step_fraction == 1)
     acceleration = enabled * safeguard.acceleration
     # The cycle is unstable if the workers' rows differ much, so stalls end it first.
-    hessian_share = acceleration**3 * controller.hessian_share
+    hessian_fraction = acceleration**3 * controller.hessian_fraction
     dense_scale = controller.rho_scale / max(_MIN_DENSE_ACCELERATION, acceleration) ** 2
     dense_scale *= (problem.curvature * problem.weight_sum) ** (tuning.rho_exponent - 1)
     gain, dense_gain = (tuning.gain_factor, tuning.dense_gain) if step else (tuning.first_gain,) * 2
-    margin = tuning.margin_share * step_share * problem.target_gap * problem.weight_sum
+    margin = tuning.margin_fraction * step_fraction * problem.target_gap * problem.weight_sum
     proximal = proximal._replace(
         l1_margin=margin / controller.margin_norm if controller.margin_norm else 0.0,
         rho_scale=controller.rho_scale,
-        hessian_share=hessian_share + rho.compute_min_share(problem, controller.rho_scale),
-        dense_share=tuning.dense_rho * dense_scale + _DENSE_PEAK_SHARE * hessian_share,
+        hessian_fraction=hessian_fraction + rho.compute_min_fraction(problem, controller.rho_scale),
+        dense_fraction=tuning.dense_rho * dense_scale + _DENSE_PEAK_FRACTION * hessian_fraction,
         gain_factor=1 + acceleration * (gain - 1),
         gain_damping=tuning.gain_damping,
         dense_gain_factor=1 + acceleration * (dense_gain - 1),
@@ -195,19 +197,19 @@ def _choose_anchored_settings(
         momentum_damping=tuning.momentum_damping,
     )
     # A large rho would turn the anchor's momentum into a large change of v.
-    momentum_share = acceleration / (1 + (hessian_share / _MOMENTUM_HESSIAN_SHARE) ** 2)
+    momentum_fraction = acceleration / (1 + (hessian_fraction / _MOMENTUM_HESSIAN_FRACTION) ** 2)
     rule = AnchorRule(
-        momentum=momentum_share * tuning.momentum,
-        dense_momentum=momentum_share * tuning.dense_momentum,
-        hold_share=enabled * hold_share,
+        momentum=momentum_fraction * tuning.momentum,
+        dense_momentum=momentum_fraction * tuning.dense_momentum,
+        hold_fraction=enabled * hold_fraction,
         average_rate=min(_MAX_AVERAGE_RATE, _AVERAGE_SCALE / (step + 1)),
         damping=enabled * tuning.anchor_damping,
-        relaxation=step_share,
+        relaxation=step_fraction,
     )
     pass_count = count_passes(problem)
     curvature_factor = 1 + acceleration * (tuning.curvature_factor - 1) / pass_count
-    inactive_share = acceleration * tuning.inactive_share
+    inactive_fraction = acceleration * tuning.inactive_fraction
     passes = PassParameters(
-        quantum, curvature_factor, pass_count, tuning.revisit_share, inactive_share
+        quantum, curvature_factor, pass_count, tuning.revisit_fraction, inactive_fraction
     )
     return Choice(controller, rule, proximal, passes)

@@ -14,14 +14,14 @@ from dualgap.errors import NotCertifiedError
 from dualgap.solver.problem import Problem
 
 _MIN_PROGRESS, _ACCELERATION_DECAY = 0.9, 0.7
-# A short stall lasts a constant number of steps plus a share of the steps so far.
-_STALL_TIMEOUT, _STALL_TIMEOUT_SHARE = 8.0, 0.1
+# A short stall lasts a constant number of steps plus a fraction of the steps so far.
+_STALL_TIMEOUT, _STALL_TIMEOUT_FRACTION = 8.0, 0.1
 # A job has diverged if F exceeds these multiples of its error and of its gap.
-_DIVERGENCE_RATIO, _DIVERGENCE_GAP_SHARE = 4.0, 0.1
+_DIVERGENCE_RATIO, _DIVERGENCE_GAP_FRACTION = 4.0, 0.1
 # These count the steps without progress of the gap, beyond the steps up to its last progress.
 FALLBACK_TIMEOUT, FAILURE_TIMEOUT = 400, 1000
-# Below this share of its target, an estimate of the gap is not what prevents the certificate.
-_MIN_GAP_SHARE = 0.01
+# Below this fraction of its target, an estimate of the gap is not what prevents the certificate.
+_MIN_GAP_FRACTION = 0.01
 _MIN_SUSPECT_VALUE, _MAX_SUSPECT_COUNT = 1000, 5
 
 
@@ -45,7 +45,7 @@ class Safeguard(msgspec.Struct, frozen=True):
     has_diverged: bool = False
 
     @property
-    def step_share(self) -> float:
+    def step_fraction(self) -> float:
         """Falls as 1 / t in the fallback: its sum diverges, but not that of its square."""
         timeout = FALLBACK_TIMEOUT + self.gap_step
         return timeout / max(timeout, self.step_count - self.gap_step)
@@ -55,14 +55,14 @@ def observe_progress(
     problem: Problem, state: Safeguard, gap: float, error: float, row_residual: float
 ) -> Safeguard:
     """error estimates the distance from the solution, which can fall while the gap is flat."""
-    step, gap = state.step_count + 1, max(gap, error, _MIN_GAP_SHARE * problem.target_gap)
+    step, gap = state.step_count + 1, max(gap, error, _MIN_GAP_FRACTION * problem.target_gap)
     if step == 1 and problem.method != "anchored":
         # The starting duals match the starting weights, and a step has no length without rho.
         # Both estimates can therefore be about 0, and no later gap would count as progress.
         return replace(state, step_count=step)
     max_residual = max(
         min(_DIVERGENCE_RATIO * state.error, max(state.error, problem.constant_loss)),
-        _DIVERGENCE_GAP_SHARE * min(state.gap, problem.constant_loss),
+        _DIVERGENCE_GAP_FRACTION * min(state.gap, problem.constant_loss),
         problem.target_gap,
     )
     state = replace(state, step_count=step, has_diverged=row_residual > max_residual)
@@ -70,7 +70,7 @@ def observe_progress(
         state = replace(state, gap=gap, gap_step=step, progress_step=step)
     if error < _MIN_PROGRESS * state.error:
         state = replace(state, error=error, progress_step=step)
-    timeout = _STALL_TIMEOUT + _STALL_TIMEOUT_SHARE * step
+    timeout = _STALL_TIMEOUT + _STALL_TIMEOUT_FRACTION * step
     if state.has_diverged or step - state.progress_step > timeout:
         acceleration = _ACCELERATION_DECAY * state.acceleration
         state = replace(state, acceleration=acceleration, error=error, progress_step=step)

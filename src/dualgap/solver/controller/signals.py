@@ -15,9 +15,9 @@ class Signals(NamedTuple):
     """movement and dual_movement are the squared step lengths in the metric rho, and positive.
 
     row_curvature is the mean curvature of a row's step relative to that of its loss, per pass.
-    processed_share is the share of all rows that took a step. slack_cost is infinite unless the
-    bound scales the duals. objective is that of the base, if all rows took a step.
-    See PassMeasures, ShardReduction and ShardStep for the other fields.
+    processed_fraction is the fraction of all rows that took a step. slack_cost is infinite unless
+    the bound scales the duals. objective is that of the base, if all rows took a step. See
+    PassMeasures, ShardReduction and ShardStep for the other fields.
     """
 
     residuals: Residuals
@@ -25,8 +25,8 @@ class Signals(NamedTuple):
     dual_movement: float
     rounding_residual: float
     row_curvature: float
-    processed_share: float
-    absent_share: float
+    processed_fraction: float
+    absent_fraction: float
     margin_norm: float
     slack_cost: float
     objective: float | None

@@ -18,22 +18,22 @@ class Constant:
     hinge: float
 
     def __get__(self, tuning: "Tuning", _: object) -> float:
-        return self.hinge if tuning.is_hinge else self.l2 + tuning.l1_share * (self.l1 - self.l2)
+        return self.hinge if tuning.is_hinge else self.l2 + tuning.l1_fraction * (self.l1 - self.l2)
 
 
 class Tuning:
-    """The constants of a smooth loss move from l2 to l1 with the share of that penalty."""
+    """The constants of a smooth loss move from l2 to l1 with the fraction of that penalty."""
 
     # See rho.py. The values of rho are relative.
     rho_exponent = Constant(0.5, 0.54, 0.57)
     cold_rho = Constant(1.8, 2.8, 1.7)
     warm_rho = Constant(0.45, 0.3, 2.8)
     dense_rho = Constant(0.6, 1.8, 0.38)
-    peak_share = Constant(2.2, 2.0, 0.17)
+    peak_fraction = Constant(2.2, 2.0, 0.17)
     # F is frozen above this multiple of the movements. With hinge loss it always exceeds them.
     frozen_ratio = Constant(8.0, 8.0, math.inf)
-    # The share of the target gap that F may keep.
-    residual_share = Constant(1.0, 0.49, 1.0)
+    # The fraction of the target gap that F may keep.
+    residual_fraction = Constant(1.0, 0.49, 1.0)
     # The terms of the change of log(rho_scale): a constant, and a weight for each signal.
     bias = Constant(-0.082, -0.17, -0.12)
     movement_weight = Constant(0.16, 0.0, 0.14)
@@ -44,22 +44,22 @@ class Tuning:
     gain_damping = Constant(0.0, 0.06, 0.0)
     dense_gain = Constant(0.71, 1.2, 0.61)
     curvature_factor = Constant(0.51, 0.66, 0.86)
-    inactive_share = Constant(0.9, 0.9, 0.0)
+    inactive_fraction = Constant(0.9, 0.9, 0.0)
     local_momentum = Constant(0.9, 0.8, 1.0)
     momentum_damping = Constant(0.6, 0.059, 2.8)
-    revisit_share = Constant(0.0, 0.0, 1.0)
+    revisit_fraction = Constant(0.0, 0.0, 1.0)
     # See AnchorRule.
     momentum = Constant(0.58, 0.12, 0.21)
     dense_momentum = Constant(0.6, 0.6, 0.3)
     anchor_damping = Constant(0.0, 0.0, 0.65)
     # The grid of the weights, relative to the error.
     weight_resolution = Constant(0.6, 0.3, 0.3)
-    # The share of the target gap that the L1 margin costs.
-    margin_share = Constant(0.2, 0.1, 0.2)
+    # The fraction of the target gap that the L1 margin costs.
+    margin_fraction = Constant(0.2, 0.1, 0.2)
 
     def __init__(self, problem: Problem) -> None:
         self.is_hinge = problem.objective.loss == "hinge"
-        self.l1_share = convert_l1(problem) / (convert_l1(problem) + problem.l2)
+        self.l1_fraction = convert_l1(problem) / (convert_l1(problem) + problem.l2)
 
 
 def convert_l1(problem: Problem) -> float:

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Flags, Floats
 from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
@@ -181,11 +181,11 @@ def solve_proximal_problem(
                 is_active &= ~(is_added & is_crossing)
                 continue
         if is_crossing.any():
-            shares = np.divide(weights, -step, out=np.ones(len(step)), where=is_crossing)
-            index = shares.argmin()
-            weights += shares[index] * step
+            fractions = np.divide(weights, -step, out=np.ones(len(step)), where=is_crossing)
+            index = fractions.argmin()
+            weights += fractions[index] * step
             weights[index], is_active[index] = 0.0, False
-            if shares[index] == 0:
+            if fractions[index] == 0:
                 break  # Rounding errors contradict the sign of the column that was just added.
             continue
         weights += step

@@ -59,8 +59,8 @@ from dualgap.solver.problem import Problem
 _RIDGE, _MIN_NORM = 2.0**-36, 1e-100
 # Relative to the metric, a repair omits directions in which the duals move v by less than this.
 _MIN_REPAIR_RATIO = 1e-7
-# An error of v_j below this share of its range is due to the rounding of the duals.
-_MAX_ROUNDING_SHARE = 2.0**-40
+# An error of v_j below this fraction of its range is due to the rounding of the duals.
+_MAX_ROUNDING_FRACTION = 2.0**-40
 # An IntegerRepair covers the columns in which this many units of a dual exceed the tolerance of g*.
 # It requires errors below that size. Its time grows with the fourth power of the column count.
 _MAX_INTEGER_UNITS, _MAX_INTEGER_COLUMN_COUNT = 2.0**20, 64
@@ -155,13 +155,13 @@ class DenseBlock:
         )
         self._l2 = is_penalized * proximal.l2
         diagonal = self._l2 + ~is_penalized * proximal.intercept_rho + _RIDGE**2 * self._hessians
-        self._rho_root = math.sqrt(proximal.dense_share) * self._root
+        self._rho_root = math.sqrt(proximal.dense_fraction) * self._root
         self._factor = compute_factor(self._rho_root, np.diag(np.sqrt(diagonal) + _MIN_NORM))
         self._solutions: dict[bytes, tuple[Floats, Floats]] = {}
 
     def create_parameters(self) -> DenseParameters:
         transform = compute_whitening_transform(self._factor)
-        momentum = compute_local_momentum(self.proximal, self.proximal.dense_share)
+        momentum = compute_local_momentum(self.proximal, self.proximal.dense_fraction)
         drift = self._compute_drift() + momentum * transform @ decode_vector(self.state.change)
         return DenseParameters(self.state.weights, transform.tobytes(), drift.tobytes(), momentum)
 
@@ -181,15 +181,17 @@ class DenseBlock:
             state = replace(state, factor=factor.tobytes())
         return replace(state, sums=limbs.tobytes())
 
-    def solve_block(self, updated: DenseState, absent_share: float) -> tuple[Floats, Floats]:
+    def solve_block(self, updated: DenseState, absent_fraction: float) -> tuple[Floats, Floats]:
         """Return z for the sums of updated, and its subgradient. See anchor.solve_columns."""
-        shared = decode_sums(self.problem, updated).compute_shared()
-        if absent_share:
-            shared -= absent_share * multiply_vector(self._factor.T.copy(), self._compute_drift())
-        return self._solve_problem(shared)
+        dual_aggregate = decode_sums(self.problem, updated).compute_dual_aggregate()
+        if absent_fraction:
+            dual_aggregate -= absent_fraction * multiply_vector(
+                self._factor.T.copy(), self._compute_drift()
+            )
+        return self._solve_problem(dual_aggregate)
 
-    def reduce_updates(self, updated: DenseState, absent_share: float) -> ShardReduction:
-        solution, _ = self.solve_block(updated, absent_share)
+    def reduce_updates(self, updated: DenseState, absent_fraction: float) -> ShardReduction:
+        solution, _ = self.solve_block(updated, absent_fraction)
         change = self._rho_root @ (solution - self.anchor[SOLUTION])
         return ShardReduction(
             margin_norm=float(np.sqrt(self._hessians) @ (abs(solution) * (self._l1 > 0))),
@@ -200,13 +202,16 @@ class DenseBlock:
         """updated is the result of add_reports."""
         weights, anchor = self.weights.copy(), self.anchor
         subgradient = decode_vector(self.state.subgradient)
-        change = decode_sums(self.problem, updated).compute_shared() - self.sums.compute_shared()
+        change = (
+            decode_sums(self.problem, updated).compute_dual_aggregate()
+            - self.sums.compute_dual_aggregate()
+        )
         if step.kind == StepKind.STATISTICS:
             weights = _get_constant_model(self.problem) if step.resets_weights else weights
             anchor, change = create_anchor(weights), np.zeros_like(change)
             subgradient = self._l2 * weights + self._l1 * np.sign(weights)
         elif step.kind == StepKind.SOLVE:
-            weights, subgradient = self.solve_block(updated, step.absent_share)
+            weights, subgradient = self.solve_block(updated, step.absent_fraction)
             anchor = move_dense_anchor(step.rule, anchor, weights)
         weights[: self.intercept_count] += step.intercept_change
         arrays = weights, anchor, subgradient, change
@@ -218,14 +223,14 @@ class DenseBlock:
 
         Without factor there is no direction, and the metric gives the cost.
         """
-        shared = decode_sums(self.problem, updated).compute_shared()
+        dual_aggregate = decode_sums(self.problem, updated).compute_dual_aggregate()
         transform = compute_whitening_transform(self._factor)
-        share = self.proximal.dense_share or 1.0
-        error = transform @ (decode_vector(updated.subgradient) - shared)
-        step, direction = share * error, b""
+        fraction = self.proximal.dense_fraction or 1.0
+        error = transform @ (decode_vector(updated.subgradient) - dual_aggregate)
+        step, direction = fraction * error, b""
         if factor is not None:
             _, roots, vectors = np.linalg.svd(factor @ transform.T)
-            inverses = np.where(share * roots**2 > _MIN_REPAIR_RATIO, roots, np.inf) ** -2
+            inverses = np.where(fraction * roots**2 > _MIN_REPAIR_RATIO, roots, np.inf) ** -2
             step = (inverses * (vectors @ error)) @ vectors
             direction = (transform.T @ step).tobytes()
         return DenseRepair(direction, float(error @ step) / (2 * self.problem.weight_sum))
@@ -233,7 +238,10 @@ class DenseBlock:
     def find_integer_repair(self, updated: DenseState, block_key: int) -> IntegerRepair | None:
         """Return None unless the error of v can be due to the rounding of the duals."""
         problem = self.problem
-        errors = decode_vector(updated.subgradient) - decode_sums(problem, updated).compute_shared()
+        errors = (
+            decode_vector(updated.subgradient)
+            - decode_sums(problem, updated).compute_dual_aggregate()
+        )
         value_scales = np.array([scales[0] for scales in problem.scales.dense])
         limits = _MAX_INTEGER_UNITS * problem.scales.dual_unit / value_scales
         tolerance = problem.l1 / 2 + math.sqrt(problem.l2 * problem.target_gap * problem.weight_sum)
@@ -244,14 +252,14 @@ class DenseBlock:
         return IntegerRepair(block_key, tuple(map(int, columns)), tuple(errors[columns].tolist()))
 
     def _compute_drift(self) -> Floats:
-        target, _ = self._solve_problem(self.sums.compute_shared())
+        target, _ = self._solve_problem(self.sums.compute_dual_aggregate())
         return multiply_vector(self._factor, target - self.weights)
 
-    def _solve_problem(self, shared: Floats) -> tuple[Floats, Floats]:
-        center, key = self.anchor[CENTER], shared.tobytes()
+    def _solve_problem(self, dual_aggregate: Floats) -> tuple[Floats, Floats]:
+        center, key = self.anchor[CENTER], dual_aggregate.tobytes()
         if key not in self._solutions:
             self._solutions[key] = solve_proximal_problem(
-                self._factor, shared - self._l2 * center, center, self._l1
+                self._factor, dual_aggregate - self._l2 * center, center, self._l1
             )
         weights, subgradient = self._solutions[key]
         return weights.copy(), subgradient + self._l2 * weights
@@ -284,12 +292,14 @@ def choose_dense_repair(problem: Problem, state: DenseState) -> DualRepair:
     if problem.objective.fit_intercept:
         high_limbs = sums.valued.limbs[0:6:2]
         return choose_intercept_repair(problem, *(float(limb[0]) for limb in high_limbs))
-    channels = np.array([sums.repair_shared(DualRepair(*row))[0] for row in np.diag([1, 1, -1.0])])
+    channels = np.array(
+        [sums.repair_dual_aggregate(DualRepair(*row))[0] for row in np.diag([1, 1, -1.0])]
+    )
     channels[0] -= decode_vector(state.subgradient)
     column = channels[:, abs(channels[0]).argmax()]
     dual_sum, upper_sum, lower_sum = (column * np.sign(column[1])).tolist()
     limit_sum = upper_sum if problem.class_labels is None else min(upper_sum, lower_sum)
-    if abs(dual_sum) >= _MAX_ROUNDING_SHARE * limit_sum:
+    if abs(dual_sum) >= _MAX_ROUNDING_FRACTION * limit_sum:
         return DualRepair()
     return choose_intercept_repair(problem, dual_sum, upper_sum, lower_sum)
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.dense.algebra import compute_factor
 from dualgap.solver.kernels.arrays import Floats
 

@@ -20,9 +20,9 @@ from dualgap.solver.problem import Problem
 _FIRST_STEP, _INTERVAL = 6, 2
 # With hinge loss only the rows on the margin count. They settle late, and keep changing.
 _FIRST_HINGE_STEP, _MAX_HINGE_INTERVAL = 40, 10
-# The share of the old metric that an update keeps, unless the objective exceeds this multiple of
+# The fraction of the old metric that an update keeps, unless the objective exceeds this multiple of
 # its minimum. Such a model has overshot, and its curvature says little about the solution's.
-_KEPT_SHARE, _MAX_OBJECTIVE_RATIO = 0.03, 1.005
+_KEPT_FRACTION, _MAX_OBJECTIVE_RATIO = 0.03, 1.005
 # If an update changes no diagonal entry of the factor by this ratio, the next waits much longer.
 _MIN_CHANGE_RATIO = 1.3
 
@@ -43,7 +43,7 @@ class MetricSchedule(msgspec.Struct, frozen=True):
         is_variable = problem.objective.loss != "squared" and problem.method == "anchored"
         if problem.objective.loss == "hinge":
             is_variable &= problem.has_large_values and safeguard.step_count >= _FIRST_HINGE_STEP
-        is_variable &= bool(problem.dense_features) and safeguard.step_share == 1
+        is_variable &= bool(problem.dense_features) and safeguard.step_fraction == 1
         return is_variable and safeguard.step_count >= self.next_step
 
 
@@ -57,8 +57,10 @@ def update_metric(
 ) -> tuple[MetricSchedule, DenseState]:
     factor = decode_matrix(state.factor)
     is_trusted = objective < _MAX_OBJECTIVE_RATIO * schedule.min_objective
-    kept = math.sqrt(_KEPT_SHARE if is_trusted else 1.0) * factor
-    updated = compute_factor(kept, math.sqrt((1 - _KEPT_SHARE) / problem.curvature) * slack_factor)
+    kept = math.sqrt(_KEPT_FRACTION if is_trusted else 1.0) * factor
+    updated = compute_factor(
+        kept, math.sqrt((1 - _KEPT_FRACTION) / problem.curvature) * slack_factor
+    )
     old, new = abs(np.diag(factor)), abs(np.diag(updated))
     has_changed = (np.maximum(old, new) > _MIN_CHANGE_RATIO * np.minimum(old, new)).any()
     max_interval = _MAX_HINGE_INTERVAL if problem.objective.loss == "hinge" else step_count

@@ -16,8 +16,8 @@ from dualgap.solver.problem import Problem
 
 # A Householder factor is exact for columns with this relative error per row and column.
 _BACKWARD_ERROR = 16 * EPSILON
-# In a job, that error may change each |M u| by this share. _SAFETY_FACTOR covers twice as much, so
-# that the factor of an audit, which has other rounding errors, also proves the job's tolerances.
+# In a job, that error may change each |M u| by this fraction. _SAFETY_FACTOR covers twice as much,
+# so that the factor of an audit, which has other rounding errors, also proves the job's tolerances.
 _MAX_PERTURBATION, _SAFETY_FACTOR = 0.25, 2.0
 # Covers the entries that add_factor_rows treats as 0.
 _MIN_NORM = 1e-100

@@ -8,9 +8,9 @@ import struct
 
 import numpy as np
 
-from dualgap.data.byte_planes import compress_bytes, decompress_bytes
 from dualgap.errors import InvalidInputError
-from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.rows.byte_planes import compress_bytes, decompress_bytes
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Bytes, Indices, Integers
 from dualgap.solver.kernels.intrinsics import count_trailing_zeros
 

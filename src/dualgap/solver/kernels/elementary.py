@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.intrinsics import cast_to_bits, cast_to_float, fuse_multiply_add
 
 # log(2) in two parts. The first has trailing zero bits, so its product with an exponent is exact.

@@ -13,7 +13,7 @@ row_count * fraction_scale <= 2^61 bounds the low limb. Differences need one mor
 import math
 from typing import NamedTuple
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.intrinsics import cast_to_bits, fuse_multiply_add
 
 EPSILON = 2.0**-52

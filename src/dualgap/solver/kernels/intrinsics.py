@@ -9,7 +9,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from dualgap.kernels import compile_inline_kernel
+from dualgap.runtime.kernels import compile_inline_kernel
 
 
 def call_llvm(builder: Any, name: str, result_type: Any, *arguments: Any) -> Any:
@@ -47,8 +47,8 @@ def _type_shared_add(typing_context: Any, array: Any, index: Any, value: Any, fl
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         address = get_address(context, builder, signature, arguments, arguments[2].type)
         operation = "add" if isinstance(array.dtype, types.Integer) else "fadd"
-        with builder.if_else(arguments[3]) as (is_shared, is_private):
-            with is_shared:
+        with builder.if_else(arguments[3]) as (is_cross_thread, is_private):
+            with is_cross_thread:
                 builder.atomic_rmw(operation, address, arguments[2], "monotonic")
             with is_private:
                 total = getattr(builder, operation)(builder.load(address), arguments[2])
@@ -77,7 +77,8 @@ fuse_multiply_add: Callable[[float, float, float], float] = intrinsic(_type_mult
 prefetch_address: Callable[[Any, bool], None] = intrinsic(prefer_literal=True)(_type_prefetch)
 # create_pointer(address, dtype) can be indexed like an array, without any check.
 create_pointer: Callable[[Any, Any], Any] = intrinsic(_type_pointer)
-# add_element(array, index, value, is_shared) adds to array.flat[index], atomically if is_shared.
+# add_element(array, index, value, is_cross_thread) adds to array.flat[index], atomically if
+# is_cross_thread.
 add_element: Callable[[Any, Any, Any, Any], None] = intrinsic(_type_shared_add)
 count_trailing_zeros: Callable[[Any], int] = _define_unary(
     types.int64(types.int64), lambda builder, value: builder.cttz(value, cgutils.false_bit)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Indices, Integers
 from dualgap.solver.kernels.codecs import (
     decode_indices,
@@ -19,7 +19,7 @@ from dualgap.solver.kernels.intrinsics import prefetch_element
 from dualgap.solver.kernels.numbering import MISSING
 
 _LOOKAHEAD = 32
-_MAX_NEW_ROW_SHARE = 0.25
+_MAX_NEW_ROW_FRACTION = 0.25
 
 
 class LimbTable(NamedTuple):
@@ -79,7 +79,7 @@ class TableSum:
             limbs = [sign * limb[rows] for limb in table.limbs]
             self._new_rows.append(LimbTable(table.indices[rows], limbs))
             self._new_row_count += len(rows)
-        if self._new_row_count > _MAX_NEW_ROW_SHARE * len(self._table.indices):
+        if self._new_row_count > _MAX_NEW_ROW_FRACTION * len(self._table.indices):
             self._insert_rows()
 
     def get_table(self) -> LimbTable:

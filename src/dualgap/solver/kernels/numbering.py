@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Indices, Integers, extend_array
 from dualgap.solver.kernels.intrinsics import prefetch_element
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads

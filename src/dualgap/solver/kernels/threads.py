@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from dualgap.thread_pools import create_thread_pool
+from dualgap.runtime.thread_pools import create_thread_pool
 
 _HUGE_PAGE_SIZE = 2**21
 Item = TypeVar("Item")

@@ -14,7 +14,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
-from dualgap.kernels import compile_inline_kernel
+from dualgap.runtime.kernels import compile_inline_kernel
 from dualgap.solver.kernels.arrays import Floats
 from dualgap.solver.kernels.intrinsics import call_llvm, get_address
 

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.certificate.row_sums import (
     CURVATURE_SUM,
     DUAL_MAGNITUDE,
@@ -68,8 +68,8 @@ ADDRESS, POSITION, BLOCK = range(3)
 # Prefetch distances in rows. The second stage reads what the first has fetched.
 ROW_DISTANCE, _RECORD_DISTANCE = 80, 4
 _UNCACHED_ENTRY_COUNT = 4
-# transform_dense skips the zeros of a batch with more columns and a smaller share of nonzeros.
-_MIN_WIDE_COLUMN_COUNT, _MAX_SPARSE_SHARE = 64, 0.25
+# transform_dense skips the zeros of a batch with more columns and a smaller fraction of nonzeros.
+_MIN_WIDE_COLUMN_COUNT, _MAX_SPARSE_FRACTION = 64, 0.25
 # A run is block << RUN_SHIFT | the index of its first row in that block.
 RUN_SHIFT, _ROW_MASK = 32, 2**32 - 1
 
@@ -87,11 +87,11 @@ class RowSettings(NamedTuple):
     dual_unit: float
     limit_scale: float
     stored_dense_count: int
-    is_shared: bool
+    is_cross_thread: bool
     has_residual_labels: bool = False
 
 
-def create_row_settings(problem: Problem, is_shared: bool = False) -> RowSettings:
+def create_row_settings(problem: Problem, is_cross_thread: bool = False) -> RowSettings:
     negative, positive = problem.class_labels or (0.0, 1.0)
     return RowSettings(
         LOSS_CODES[problem.objective.loss],
@@ -103,7 +103,7 @@ def create_row_settings(problem: Problem, is_shared: bool = False) -> RowSetting
         problem.scales.dual_unit,
         problem.scales.limit_scale,
         len(problem.dense_features),
-        is_shared,
+        is_cross_thread,
         problem.has_residual_labels,
     )
 
@@ -268,7 +268,8 @@ def add_row_sums(
         base_margin, dual_scale = batch[BASE_MARGIN + index], batch[DUAL_SCALE + index]
         dual = batch[DUAL + index] * dual_scale
         shift = (
-            repair.upper_share * batch[UPPER + index] + repair.lower_share * batch[LOWER + index]
+            repair.upper_fraction * batch[UPPER + index]
+            + repair.lower_fraction * batch[LOWER + index]
         )
         repaired = repair.scale * dual + shift * dual_scale
         loss_value = compute_loss(loss, margin, label)
@@ -331,7 +332,7 @@ def transform_dense(transposed: Floats, dense: Floats, size: int, result: Floats
         for column in range(len(dense)):
             for index in range(size):
                 nonzero_count += dense[column, index] != 0
-        if nonzero_count < _MAX_SPARSE_SHARE * size * len(dense):
+        if nonzero_count < _MAX_SPARSE_FRACTION * size * len(dense):
             _transform_nonzeros(transposed, dense, size, result)
             return
     for index in range(0, size, 4):  # Four rows share each load of T.

@@ -66,7 +66,7 @@ class BlockScanner:
         keys = 2 * groups + [item.is_retired for item in selection]
         self._starts = [*np.flatnonzero(np.diff(keys, prepend=-1)).tolist(), len(selection)]
         self._thread_count = max(1, min(matrix.threads.count, len(self._starts) - 1))
-        settings = settings._replace(is_shared=self._thread_count > 1)
+        settings = settings._replace(is_cross_thread=self._thread_count > 1)
         runs = list_runs(table.first_rows, RUN_LENGTH)
         self._scan = Scan(settings, table, runs, 1.0, dense_weights, sparse_weights)
 

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Records
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.intrinsics import add_element
@@ -90,7 +90,7 @@ class PassSettings(NamedTuple):
     is_repair: bool
     quantum: float
     curvature_factor: float
-    inactive_share: float
+    inactive_fraction: float
     scales: ProductScales
     repair: DualRepair
 
@@ -192,12 +192,12 @@ def _take_steps(
     state: ThreadState,
 ) -> None:
     loss, offsets, width = settings.rows.loss, state.dense_offsets, len(model.slopes)
-    inverse_quantum, row_share = 1.0 / settings.quantum, 1.0 / (len(rows) - ROW_DISTANCE)
+    inverse_quantum, row_fraction = 1.0 / settings.quantum, 1.0 / (len(rows) - ROW_DISTANCE)
     for index in range(size):
         entries = read_entries(rows[np.uint64(start + index), ADDRESS])
-        share = (start + index + 1) * row_share
-        private = progress.private + share * progress.private_increase
-        common = progress.shared + share * progress.shared_increase
+        fraction = (start + index + 1) * row_fraction
+        private = progress.private + fraction * progress.private_increase
+        common = progress.shared + fraction * progress.shared_increase
         sums = _sum_row(entries, settings, state, private, common)
         changes = squares = create_zeros(np.float64, LANE_COUNT)
         for lane in range(0, width, LANE_COUNT):
@@ -296,7 +296,7 @@ def _add_entry(
         threshold = np.float64(record.threshold)
         point = record.weight + np.sign(record.weight) * threshold + change
         change = apply_soft_threshold(point, threshold) - record.weight
-        gain *= abs(point) >= settings.inactive_share * threshold
+        gain *= abs(point) >= settings.inactive_fraction * threshold
     margin, curvature = value * record.weight, value * value * gain
     return sums[0] + margin, sums[1] + value * change, sums[2] + curvature
 
@@ -318,18 +318,18 @@ def _update_records(
         number = np.int64(entries.shared[entry])
         record = state.shared.records[entries.shared[entry]]
         record.offset += record.gain * step
-        add_element(state.shared.words, 4 * number + 1, integer, settings.rows.is_shared)
+        add_element(state.shared.words, 4 * number + 1, integer, settings.rows.is_cross_thread)
     for entry in range(entries.valued_count):
         value, slot = entries.values[entry], np.int64(entries.slots[entry])
         record = _get_record(state, entries.valued[entry])
         record.offset += np.float32(record.gain * (step * value))
         sums = state.private.valued_sums if slot < PRIVATE_COUNT else state.shared.valued_sums
-        is_shared = settings.rows.is_shared and slot >= PRIVATE_COUNT
+        is_cross_thread = settings.rows.is_cross_thread and slot >= PRIVATE_COUNT
         old = split_product(old_dual, value, settings.scales)
         new = split_product(old_dual + change, value, settings.scales)
-        add_element(sums, 2 * slot, new[0] - old[0], is_shared)
+        add_element(sums, 2 * slot, new[0] - old[0], is_cross_thread)
         if settings.scales.fraction_scale:
-            add_element(sums, 2 * slot + 1, new[1] - old[1], is_shared)
+            add_element(sums, 2 * slot + 1, new[1] - old[1], is_cross_thread)
 
 
 @compile_kernel(_nrt=False)

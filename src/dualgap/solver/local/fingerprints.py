@@ -9,8 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from dualgap.data.rows import Rows
-from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.rows.sparse_rows import Rows
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Indices, Integers, Words
 from dualgap.solver.kernels.intrinsics import create_pointer
 from dualgap.solver.local.matrix import (

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import (
     Buffer,
     Floats,
@@ -34,7 +34,7 @@ from dualgap.solver.problem import Problem
 
 _LOOKAHEAD = 24
 # S_kj is 0 for a feature whose rows have left the worker.
-_MIN_SHARE = 2.0**-30
+_MIN_FRACTION = 2.0**-30
 _MAX_SINGLE = 1e37
 # Pages beyond the last record are not touched, and take no memory.
 _RECORD_HEADROOM = 2
@@ -301,8 +301,8 @@ def _set_records(
         weight = threshold = slope = offset = gain = 0.0
         if rank != MISSING:
             column = compute_column(proximal, scales[0, index], scales[1, index])
-            share = square_sums[number] / scales[0, index] if len(square_sums) else 1.0
-            sigma = proximal.sigma or 1.0 / min(1.0, max(_MIN_SHARE, share))
+            fraction = square_sums[number] / scales[0, index] if len(square_sums) else 1.0
+            sigma = proximal.sigma or 1.0 / min(1.0, max(_MIN_FRACTION, fraction))
             weight = model.weight_indices[rank] * column.weight_spacing
             change = changes[rank] * dual_unit
             gain = min(_MAX_SINGLE, sigma / column.strength)

@@ -21,7 +21,7 @@ from dualgap.solver.local.coordinate_pass import (
 )
 from dualgap.solver.local.matrix import MAX_RUN_LENGTH, PRIVATE_COUNT, LocalMatrix, RowTable
 
-# Returns the share of the time for a pass that has elapsed. At 1 or more, the pass ends.
+# Returns the fraction of the time for a pass that has elapsed. At 1 or more, the pass ends.
 Clock = Callable[[], float]
 
 # Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
@@ -105,12 +105,12 @@ class PassRunner:
 
         def list_calls() -> Iterator[tuple[Integers, float, float]]:
             for start in range(0, len(runs), call_size):
-                share, before = min(1.0, (start + call_size) / len(runs)), self.progress
+                fraction, before = min(1.0, (start + call_size) / len(runs)), self.progress
                 elapsed = clock()
                 if is_first_visit:
-                    elapsed += _LAG_FACTOR * max(0.0, elapsed - share)
+                    elapsed += _LAG_FACTOR * max(0.0, elapsed - fraction)
                     self.progress = min(
-                        1.0, max(before, share, min(_MAX_SLOPE_RATE * share, elapsed))
+                        1.0, max(before, fraction, min(_MAX_SLOPE_RATE * fraction, elapsed))
                     )
                 yield runs[start : start + call_size], before, self.progress - before
                 if elapsed >= 1:
@@ -131,12 +131,14 @@ class PassRunner:
         return min(len(runs), len(row_counts) * call_size), sum(row_counts)
 
     def revisit_rows(
-        self, is_changed: Flags, share: float, generator: np.random.Generator, clock: Clock
+        self, is_changed: Flags, fraction: float, generator: np.random.Generator, clock: Clock
     ) -> None:
         """Most duals of hinge loss stay at a limit, so solving for the others costs little."""
         measures = [state.measures.copy() for state in self._states]
         runs = convert_to_runs(self._table, np.flatnonzero(is_changed))
-        for _ in range(min(_MAX_REVISIT_COUNT, int(share * len(is_changed) / max(1, len(runs))))):
+        for _ in range(
+            min(_MAX_REVISIT_COUNT, int(fraction * len(is_changed) / max(1, len(runs))))
+        ):
             self.visit_rows(generator.permutation(runs), 1, clock)
         for state, values in zip(self._states, measures, strict=True):
             state.measures[:] = values

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import add_factor_rows
 from dualgap.solver.kernels.arrays import Floats, Integers
@@ -166,13 +166,13 @@ def add_square_sums(scan: Scan, private: Floats, shared: Floats) -> float:
             for entry in range(entries.private_count):
                 private[entries.private[entry]] += weight
             for entry in range(entries.shared_count):
-                add_element(shared, entries.shared[entry], weight, settings.is_shared)
+                add_element(shared, entries.shared[entry], weight, settings.is_cross_thread)
             for entry in range(entries.valued_count):
                 number, square = entries.valued[entry], weight * entries.values[entry] ** 2
                 if number < PRIVATE_COUNT:
                     private[number] += square
                 else:
-                    add_element(shared, number, square, settings.is_shared)
+                    add_element(shared, number, square, settings.is_cross_thread)
     return weight_sum
 
 
@@ -248,23 +248,28 @@ def _add_sparse_sums(
                     private.binary[entries.private[entry], 1 + channel] += integer
                 for entry in range(entries.shared_count):
                     limb = (1 + BINARY_LIMB_COUNT) * np.int64(entries.shared[entry]) + 1 + channel
-                    add_element(shared.binary, limb, integer, settings.is_shared)
+                    add_element(shared.binary, limb, integer, settings.is_cross_thread)
         for entry in range(entries.valued_count):
             slot, value = np.int64(entries.slots[entry]), entries.values[entry]
             is_private = slot < PRIVATE_COUNT
             sums = private.valued if is_private else shared.valued
-            is_shared, first_limb = settings.is_shared and not is_private, VALUED_LIMB_COUNT * slot
+            is_cross_thread, first_limb = (
+                settings.is_cross_thread and not is_private,
+                VALUED_LIMB_COUNT * slot,
+            )
             for channel in range(SQUARE_CHANNEL + 1):
                 coefficient = batch[_COEFFICIENTS + channel * BATCH_SIZE + index]
                 if channel == SQUARE_CHANNEL:
                     high, low = split_product(coefficient, value * value, statistics.square_scales)
-                    add_element(sums, first_limb + WEIGHT_LIMB, np.int64(coefficient), is_shared)
+                    add_element(
+                        sums, first_limb + WEIGHT_LIMB, np.int64(coefficient), is_cross_thread
+                    )
                 else:
                     high, low = split_product(coefficient, value, statistics.scales)
                 if high != 0:
-                    add_element(sums, first_limb + 2 * channel, high, is_shared)
+                    add_element(sums, first_limb + 2 * channel, high, is_cross_thread)
                 if low != 0:
-                    add_element(sums, first_limb + 2 * channel + 1, low, is_shared)
+                    add_element(sums, first_limb + 2 * channel + 1, low, is_cross_thread)
 
 
 @compile_kernel()

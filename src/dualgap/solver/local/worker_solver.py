@@ -225,7 +225,7 @@ class WorkerSolver:
             parameters.kind == StepKind.REPAIR,
             float(passes.quantum),
             passes.curvature_factor,
-            passes.inactive_share,
+            passes.inactive_fraction,
             problem.scales.sparse,
             parameters.repair,
         )
@@ -238,8 +238,8 @@ class WorkerSolver:
         for _ in range(1, passes.pass_count):
             if clock() < 1 and run_count == len(runs):
                 runner.visit_rows(generator.permutation(runs), run_length, clock)
-        if passes.revisit_share and clock() < 1:
-            runner.revisit_rows(duals != step.duals, passes.revisit_share, generator, clock)
+        if passes.revisit_fraction and clock() < 1:
+            runner.revisit_rows(duals != step.duals, passes.revisit_fraction, generator, clock)
         repair = parameters.dense.integer_repair
         if repair is not None and any(item.key == repair.block_key for item in step.selection):
             runner.change_duals(*choose_dual_changes(problem, repair, table, duals, generator))
@@ -247,7 +247,8 @@ class WorkerSolver:
         if parameters.resets_metric:
             factor = self._create_scanner(step, False).compute_gram_factor().tobytes()
         elif parameters.measures_gram:
-            # A late worker estimates the factor from the share of its blocks that it has time for.
+            # A late worker estimates the factor from the fraction of its blocks that it has time
+            # for.
             sample = step.selection[: math.ceil(runner.progress * len(step.selection))]
             scanner = self._create_scanner(step._replace(selection=sample), False)
             scale = math.sqrt(len(duals) / max(1, scanner.table.first_rows[-1]))
@@ -319,7 +320,7 @@ class WorkerSolver:
             limbs = np.frombuffer(last.report.dense_sums, np.int64).reshape(
                 DUAL_LIMB_COUNT, len(slopes)
             )
-            change = transform @ create_dense_sums(problem, limbs).compute_shared()
+            change = transform @ create_dense_sums(problem, limbs).compute_dual_aggregate()
             slopes -= dense.momentum * gain * step.parameters.change_scale * change
         factor = step.parameters.proximal.dense_gain_factor
         scales = np.array(problem.scales.dense).reshape(-1, 2)

@@ -5,7 +5,7 @@ Audits replay it, so it uses only IEEE arithmetic.
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Singles
 from dualgap.solver.method.columns import compute_column
 from dualgap.solver.method.penalty import apply_soft_threshold
@@ -27,25 +27,25 @@ def solve_columns(
     proximal: ProximalParameters,
     scales: Singles,
     anchor: Floats,
-    base_shared: Floats,
-    shared: Floats,
-    absent_share: float,
+    base_aggregate: Floats,
+    dual_aggregate: Floats,
+    absent_fraction: float,
 ) -> Floats:
     """Return z for the new v. scales has the rows S_j and M_j.
 
-    Each worker cancels its share of the residual that the step began with. That of an absent worker
+    Each worker cancels its part of the residual that the step began with. That of an absent worker
     is omitted, because dividing it by a small rho_j would move a frequent feature far.
     """
-    solution = np.empty(len(shared))
-    for index in range(len(shared)):
+    solution = np.empty(len(dual_aggregate))
+    for index in range(len(dual_aggregate)):
         column = compute_column(proximal, scales[0, index], scales[1, index])
         pull, previous = column.rho * anchor[CENTER, index], anchor[SOLUTION, index]
-        residual = base_shared[index] + pull - column.strength * previous
+        residual = base_aggregate[index] + pull - column.strength * previous
         if previous == 0.0:
             residual = apply_soft_threshold(residual, column.l1)
         else:
             residual -= np.copysign(column.l1, previous)
-        point = shared[index] + pull - absent_share * residual
+        point = dual_aggregate[index] + pull - absent_fraction * residual
         solution[index] = apply_soft_threshold(point, column.l1) / column.strength
     return solution
 
@@ -79,9 +79,9 @@ def move_anchor(
     """Return the next anchor. solution is the result of solve_columns for proximal.
 
     A momentum rises over _RAMP_LENGTH steps, and restarts when it overshoots.
-    A shrinking weight has the slack l1_j - |v_j|, of which its anchor keeps hold_share. That stops
-    the drift between collinear features, in which those that grow have |v_j| > l1_j.
-    With hinge loss, the weights rotate around the solution, so the anchor is damped toward their
+    A shrinking weight has the slack l1_j - |v_j|, of which its anchor keeps hold_fraction. That
+    stops the drift between collinear features, in which those that grow have |v_j| > l1_j. With
+    hinge loss, the weights rotate around the solution, so the anchor is damped toward their
     average.
     """
     result = np.empty_like(anchor)
@@ -91,12 +91,12 @@ def move_anchor(
         age = min(anchor[AGE, index] + 1, _RAMP_LENGTH) * ((weight - center) * change > 0)
         next_center = weight + rule.momentum * age / _RAMP_LENGTH * change
         next_center += (rule.relaxation - 1.0) * (weight - center)
-        if rule.hold_share and (center - weight) * weight > 0:
+        if rule.hold_fraction and (center - weight) * weight > 0:
             column = compute_column(proximal, scales[0, index], scales[1, index])
             next_rho = compute_column(next_proximal, scales[0, index], scales[1, index]).rho
             slack = min(column.l1, column.rho * abs(center - weight))
             held = weight + np.copysign(slack / next_rho, weight)
-            next_center += rule.hold_share * (held - next_center)
+            next_center += rule.hold_fraction * (held - next_center)
         lag = (1.0 - rule.average_rate) * (anchor[AVERAGE, index] - weight) * (rule.damping > 0)
         result[CENTER, index] = next_center + rule.damping * rule.average_rate * lag
         result[SOLUTION, index], result[AVERAGE, index] = weight, weight + lag

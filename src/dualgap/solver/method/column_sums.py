@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import (
     DUAL_CHANNEL,
@@ -34,17 +34,17 @@ class ColumnSums(NamedTuple):
     scales: tuple[float | Floats, float | Floats]
     square_scales: tuple[float | Floats, float | Floats]
 
-    def compute_shared(self) -> Floats:
+    def compute_dual_aggregate(self) -> Floats:
         """Return v."""
         unit = self.problem.scales.dual_unit
-        shared: Floats = np.multiply(self.binary.limbs[DUAL_CHANNEL], unit)
-        shared[self.valued.indices] += self._combine_limbs(DUAL_CHANNEL) * unit
-        return shared
+        dual_aggregate: Floats = np.multiply(self.binary.limbs[DUAL_CHANNEL], unit)
+        dual_aggregate[self.valued.indices] += self._combine_limbs(DUAL_CHANNEL) * unit
+        return dual_aggregate
 
-    def repair_shared(self, repair: DualRepair) -> tuple[Floats, Floats]:
+    def repair_dual_aggregate(self, repair: DualRepair) -> tuple[Floats, Floats]:
         """Return v of the repaired duals, and a bound on its error."""
         unit, ranks = self.problem.scales.dual_unit, self.valued.indices
-        factors = float(repair.scale), float(repair.upper_share), -float(repair.lower_share)
+        factors = float(repair.scale), float(repair.upper_fraction), -float(repair.lower_fraction)
         duals, upper, lower = self.binary.limbs
         values, errors = _combine_channels(duals, upper, lower, factors, unit)
         for channel in (DUAL_CHANNEL, UPPER_CHANNEL, LOWER_CHANNEL):

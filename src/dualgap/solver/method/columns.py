@@ -1,7 +1,7 @@
 """The proximal term of one sparse feature, and the grids on which its model is sent.
 
     H_j    = curvature * S_j,  S_j = sum_i weight_i * x_ij^2,  M_j = the mean of nonzero x_ij^2
-    rho_j  = rho_scale * (H_j / M_j)^rho_exponent * M_j^0.7 + hessian_share * H_j
+    rho_j  = rho_scale * (H_j / M_j)^rho_exponent * M_j^0.7 + hessian_fraction * H_j
     l1_j   = l1 - min(l1 / 2, l1_margin * sqrt(H_j))
     z_j    = soft(v_j + rho_j * c_j, l1_j) / (l2 + rho_j)
 
@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.intrinsics import cast_to_bits, cast_to_float
 from dualgap.solver.parameters import ProximalParameters
 
@@ -25,7 +25,7 @@ _MAGNITUDE_EXPONENT = 0.7
 
 
 class Column(NamedTuple):
-    """strength is l2 + rho. momentum is the share of its last change that a worker continues.
+    """strength is l2 + rho. momentum is the fraction of its last change that a worker continues.
 
     gain_factor tends to 1 for a frequent feature, whose local step is already a Newton step.
     """
@@ -48,7 +48,7 @@ def compute_column(proximal: ProximalParameters, square_sum: float, mean_square:
     magnitude = cast_to_bits(np.float64(mean_square)) - _ONE_BITS
     logarithm += (_MAGNITUDE_EXPONENT - proximal.rho_exponent) * magnitude
     rho = proximal.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
-    rho += proximal.hessian_share * hessian
+    rho += proximal.hessian_fraction * hessian
     strength = proximal.l2 + rho
     ratio = strength / hessian
     spacing = proximal.weight_resolution / math.sqrt(hessian + proximal.l2)
@@ -66,7 +66,7 @@ def compute_column(proximal: ProximalParameters, square_sum: float, mean_square:
 
 @compile_kernel(forceinline=True)
 def compute_local_momentum(proximal: ProximalParameters, ratio: float) -> float:
-    """A worker's share of v_j moves by only ratio = (l2 + rho_j) / H_j of its error in a step."""
+    """A worker's part of v_j moves by only ratio = (l2 + rho_j) / H_j of its error in a step."""
     return proximal.local_momentum / (1.0 + proximal.momentum_damping * ratio)
 
 

@@ -1,6 +1,6 @@
 """Each loss with its dual term -loss*(-a) and its coordinate step, for a row of weight 1.
 
-A classification label y is the row's share of the positive class: 0, 1 or a rate between them.
+A classification label y is the row's fraction of positives: 0, 1 or a rate between them.
 
     loss       value                                      -loss*(-a)                feasible
     logistic   log(1 + exp(m)) - y m                      entropy(y - a)            y - 1 <= a <= y
@@ -14,8 +14,8 @@ import math
 
 import numpy as np
 
-from dualgap.data.objective import Loss
-from dualgap.kernels import compile_kernel
+from dualgap.model.objective import Loss
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.elementary import compute_exp, compute_log
 
 LOGISTIC, HINGE, SQUARED = range(3)

@@ -10,8 +10,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from dualgap.data.byte_planes import decode_planes, encode_planes
-from dualgap.kernels import compile_kernel
+from dualgap.rows.byte_planes import decode_planes, encode_planes
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.codecs import (
     decode_indices,
@@ -76,22 +76,25 @@ def quantize_model(
     scales: Singles,
     solution: Floats,
     center: Floats,
-    shared: Floats,
-    base_shared: Floats,
+    dual_aggregate: Floats,
+    base_aggregate: Floats,
 ) -> tuple[Integers, Integers, Floats]:
     """Return the grid indices of the weights and of the drifts, and the weights.
 
     A drift includes the momentum of the total change of v_j. Each worker subtracts that of its own
     change, so these terms cancel in the sum, and only continue the workers' disagreement.
     """
-    weight_indices, drift_indices = np.empty(len(shared), np.int64), np.empty(len(shared), np.int64)
-    weights = np.empty(len(shared))
-    for index in range(len(shared)):
+    weight_indices, drift_indices = (
+        np.empty(len(dual_aggregate), np.int64),
+        np.empty(len(dual_aggregate), np.int64),
+    )
+    weights = np.empty(len(dual_aggregate))
+    for index in range(len(dual_aggregate)):
         column = compute_column(proximal, scales[0, index], scales[1, index])
         weight_indices[index] = convert_to_grid(solution[index], column.weight_spacing)
         weights[index] = weight = weight_indices[index] * column.weight_spacing
-        point = shared[index] + column.rho * center[index] - np.sign(weight) * column.l1
-        point += column.momentum * (shared[index] - base_shared[index])
+        point = dual_aggregate[index] + column.rho * center[index] - np.sign(weight) * column.l1
+        point += column.momentum * (dual_aggregate[index] - base_aggregate[index])
         drift_indices[index] = convert_to_grid(
             point / column.strength - weight, column.drift_spacing
         )

@@ -1,6 +1,6 @@
 """The penalty g(w) = l1 * |w|_1 + (l2 / 2) * |w|^2 and its conjugate, for one feature."""
 
-from dualgap.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel
 
 
 @compile_kernel(forceinline=True)

@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from dualgap.data.byte_planes import decode_planes, encode_planes
 from dualgap.errors import FormatVersionError
+from dualgap.rows.byte_planes import decode_planes, encode_planes
 from dualgap.solver.certificate.bounds import summarize_columns
 from dualgap.solver.kernels.arrays import Buffer, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.codecs import (
@@ -130,7 +130,7 @@ class ShardState:
         )
 
     def reduce_updates(
-        self, sums: ColumnSums, proximal: ProximalParameters, absent_share: float
+        self, sums: ColumnSums, proximal: ProximalParameters, absent_fraction: float
     ) -> ShardReduction:
         if self.summary is None:
             columns = create_columns(sums.binary.indices, *sums.compute_square_sums())
@@ -139,8 +139,10 @@ class ShardState:
                 *measure_columns(proximal, columns.scales, create_anchor(weights), weights)
             )
         totals = np.zeros(len(ShardReduction._fields))
-        for _, scales, anchor, base_shared, shared in self._split_columns(sums):
-            solution = solve_columns(proximal, scales, anchor, base_shared, shared, absent_share)
+        for _, scales, anchor, base_aggregate, dual_aggregate in self._split_columns(sums):
+            solution = solve_columns(
+                proximal, scales, anchor, base_aggregate, dual_aggregate, absent_fraction
+            )
             totals += measure_columns(proximal, scales, anchor, solution)
         return ShardReduction(*totals.tolist())
 
@@ -154,15 +156,15 @@ class ShardState:
         count = len(base.weights)
         model = ShardModel(step.proximal, np.empty(count, np.int64), np.empty(count, np.int64))
         weights, packed = np.empty(count), np.empty_like(base.anchor)
-        for part, scales, anchor, base_shared, shared in base._split_columns(sums):
+        for part, scales, anchor, base_aggregate, dual_aggregate in base._split_columns(sums):
             solution = base.weights[part]
             if step.kind == StepKind.SOLVE:
                 solution = solve_columns(
-                    proximal, scales, anchor, base_shared, shared, step.absent_share
+                    proximal, scales, anchor, base_aggregate, dual_aggregate, step.absent_fraction
                 )
                 anchor = move_anchor(step.rule, proximal, step.proximal, scales, anchor, solution)
             model.weight_indices[part], model.drift_indices[part], weights[part] = quantize_model(
-                step.proximal, scales, solution, anchor[CENTER], shared, base_shared
+                step.proximal, scales, solution, anchor[CENTER], dual_aggregate, base_aggregate
             )
             packed[:, part] = _pack_anchor(anchor, weights[part])
         summary = summarize_columns(sums, step.repair, weights)
@@ -189,11 +191,20 @@ class ShardState:
         self, sums: ColumnSums
     ) -> Iterator[tuple[slice, Singles, Floats, Floats, Floats]]:
         """Yield ranges of columns, with their scales, anchor, and v of this state and of sums."""
-        base_shared, shared = self.sums.compute_shared(), sums.compute_shared()
-        for start in range(0, len(shared), _CHUNK_SIZE):
+        base_aggregate, dual_aggregate = (
+            self.sums.compute_dual_aggregate(),
+            sums.compute_dual_aggregate(),
+        )
+        for start in range(0, len(dual_aggregate), _CHUNK_SIZE):
             part = slice(start, start + _CHUNK_SIZE)
             anchor = _unpack_anchor(self.anchor[:, part], self.weights[part])
-            yield part, self.columns.scales[:, part].copy(), anchor, base_shared[part], shared[part]
+            yield (
+                part,
+                self.columns.scales[:, part].copy(),
+                anchor,
+                base_aggregate[part],
+                dual_aggregate[part],
+            )
 
 
 def create_shard_sums(problem: Problem, binary: LimbTable, valued: LimbTable) -> ColumnSums:

@@ -1,0 +1,1 @@
+"""Reads and writes the committed state of jobs and versions as blobs."""

@@ -1,0 +1,134 @@
+"""The stored form of duals: a snapshot followed by differences, one blob per worker and round.
+
+A blob holds encoded chunks and then their index. Chunks are separate ranges, so the new owner of
+one block reads about that block's duals and not all those of its previous owner. It then continues
+its own chain, with a snapshot of that block alone.
+"""
+
+from bisect import bisect_left
+from collections.abc import Mapping, Sequence
+from itertools import accumulate, pairwise
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.runtime.concurrency import run_blocking
+from dualgap.solver.kernels.codecs import decode_integers, encode_integers
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.scans import UNSET_DUAL
+from dualgap.storage.blob_client import BlobClient, BlobRange
+from dualgap.storage.digests import Digest, compute_digest
+from dualgap.training.manifest import Block, DualGroup
+
+Duals = NDArray[np.int64]
+
+MIN_CHUNK_ROWS = 131_072
+
+
+class DualChunk(msgspec.Struct, frozen=True, array_like=True):
+    block_keys: tuple[int, ...]
+    row_counts: tuple[int, ...]
+    offset: int
+    length: int
+    digest: Digest
+    # Its values replace those of earlier links. Otherwise they are added, at first to zeros.
+    is_snapshot: bool = False
+
+
+class DualIndex(msgspec.Struct, frozen=True):
+    """parent is the state of the previous link, if there is one."""
+
+    parent: Digest | None
+    chunks: tuple[DualChunk, ...]
+
+
+class DualArray(NamedTuple):
+    """The concatenated duals of the blocks with keys. starts ends with the number of rows."""
+
+    keys: list[int]
+    starts: list[int]
+    values: Duals
+
+
+class DualParent(NamedTuple):
+    """values has the layout of a DualArray, and is_member marks the blocks that state covers."""
+
+    state: Digest | None
+    values: Duals
+    is_member: list[bool]
+
+
+def encode_duals(duals: DualArray, parent: DualParent, threads: Threads) -> tuple[bytes, BlobRange]:
+    """Return a blob of the duals, less those of parent, and the range of its index."""
+
+    def encode_chunk(part: slice) -> tuple[bytes, Digest]:
+        rows = slice(duals.starts[part.start], duals.starts[part.stop])
+        values = duals.values[rows]
+        if parent.is_member[part.start]:
+            values = values - parent.values[rows]
+        return (payload := encode_integers(values)), compute_digest(payload)
+
+    keys, row_counts, bounds = duals.keys, tuple(np.diff(duals.starts).tolist()), [0]
+    for stop in [*(np.flatnonzero(np.diff(parent.is_member)) + 1).tolist(), len(keys)]:
+        while bounds[-1] < stop:
+            row = duals.starts[bounds[-1]] + MIN_CHUNK_ROWS
+            bounds.append(min(stop, bisect_left(duals.starts, row)))
+    parts = [slice(*pair) for pair in pairwise(bounds)]
+    payloads, digests = zip(*threads.map_items(encode_chunk, parts), strict=True)
+    offsets = list(accumulate(map(len, payloads), initial=0))
+    chunks = tuple(
+        DualChunk(
+            tuple(keys[part]),
+            row_counts[part],
+            offset,
+            len(payload),
+            digest,
+            is_snapshot=not parent.is_member[part.start],
+        )
+        for part, offset, payload, digest in zip(parts, offsets, payloads, digests, strict=False)
+    )
+    index_content = msgspec.msgpack.encode(DualIndex(parent.state, chunks))
+    content = b"".join([*payloads, index_content])
+    digest = compute_digest(index_content)
+    return content, BlobRange(compute_digest(content), offsets[-1], len(index_content), digest)
+
+
+async def read_duals(
+    blobs: BlobClient,
+    groups: Sequence[DualGroup],
+    blocks: Mapping[int, Block] | Sequence[Block],
+    timeout: float,
+) -> dict[int, Duals]:
+    """Return the duals of each block of groups by block id. blocks is indexed by block id."""
+    links = [(group, location) for group in groups for location in group.chain]
+    indices = await blobs.get_ranges([location for _, location in links], timeout)
+    selected: list[tuple[DualChunk, dict[int, int]]] = []
+    ranges = []
+    for (group, location), index in zip(links, indices, strict=True):
+        block_ids = {blocks[block_id].key: block_id for block_id in group.block_ids}
+        for chunk in msgspec.msgpack.decode(index, type=DualIndex).chunks:
+            if not block_ids.keys().isdisjoint(chunk.block_keys):
+                selected.append((chunk, block_ids))
+                ranges.append(BlobRange(location.blob, chunk.offset, chunk.length, chunk.digest))
+    payloads = await blobs.get_ranges(ranges, timeout)
+
+    def sum_chunks() -> dict[int, Duals]:
+        duals: dict[int, Duals] = {}
+        for group in groups:
+            for block_id in group.block_ids:
+                count = blocks[block_id].reference.row_count
+                duals[block_id] = (
+                    np.zeros(count, np.int64) if group.chain else np.broadcast_to(UNSET_DUAL, count)
+                )
+        for (chunk, block_ids), payload in zip(selected, payloads, strict=True):
+            parts = np.split(decode_integers(payload), np.cumsum(chunk.row_counts[:-1]))
+            for key, values in zip(chunk.block_keys, parts, strict=True):
+                if key in block_ids and chunk.is_snapshot:
+                    duals[block_ids[key]][:] = values
+                elif key in block_ids:
+                    duals[block_ids[key]] += values
+        return duals
+
+    return await run_blocking(sum_chunks)

@@ -1,0 +1,1 @@
+"""Imports and deletes the partitions of datasets."""

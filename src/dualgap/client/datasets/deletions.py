@@ -1,0 +1,123 @@
+"""Deletes the partitions that a selection names at the time of the commit."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import PurePath
+
+from dualgap.client.datasets.imports import find_dataset
+from dualgap.client.session.connection import Connection
+from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
+from dualgap.files.locations import sort_naturally
+from dualgap.protocol.api import DeleteDataset
+from dualgap.protocol.records import Dataset, Partition
+
+
+@dataclass(frozen=True)
+class DeletionResult:
+    """If is_lost, the dataset was deleted without its record, so its partitions are unknown."""
+
+    deleted: tuple[Partition, ...] = ()
+    kept: tuple[Partition, ...] = ()
+    is_lost: bool = False
+
+
+async def delete_partitions(
+    connection: Connection,
+    name: str,
+    selectors: Sequence[str] | None,
+    keep_last: int | None,
+    dry_run: bool = False,
+) -> DeletionResult:
+    """With neither selectors nor keep_last, all partitions are deleted."""
+    if keep_last is not None and keep_last < 1:
+        raise InvalidInputError(f"--keep-last {keep_last} must be at least 1")
+    if keep_last is not None and selectors is not None:
+        raise InvalidInputError("--keep-last excludes --partition")
+    result = DeletionResult()
+
+    async def plan_deletion() -> DeleteDataset:
+        nonlocal result
+        try:
+            dataset = await find_dataset(connection, name)
+        except LostRecordError:
+            if selectors is not None or keep_last is not None:
+                raise
+            result = DeletionResult(is_lost=True)
+            return DeleteDataset(name)
+        if dataset is None:  # The leader tells a repeated deletion from an unknown name.
+            result = DeletionResult()
+            if keep_last is not None or dry_run:
+                raise NotFoundError(f"dataset {name!r} does not exist")
+            return DeleteDataset(name, ())
+        selected = dataset.partitions
+        if keep_last is not None:
+            _require_known_order(dataset.partitions, keep_last)
+            selected = selected[:-keep_last]
+        elif selectors is not None:
+            selected = tuple(
+                part for item in selectors for part in select_partitions(dataset, item)
+            )
+        deleted = {part.identity: part for part in selected}
+        kept = tuple(part for part in dataset.partitions if part.identity not in deleted)
+        result = DeletionResult(tuple(deleted.values()), kept)
+        used_selectors = {
+            item: tuple(part.identity for part in _match_file_name(kept, item))
+            for item in selectors or ()
+        }
+        return DeleteDataset(name, tuple(deleted), used_selectors)
+
+    await (plan_deletion() if dry_run else connection.send_planned_change(plan_deletion))
+    return result
+
+
+def select_partitions(dataset: Dataset, selector: str) -> list[Partition]:
+    """Several partitions may match only if they have one path, on different workers."""
+    unselected_identities = dataset.used_selectors.get(selector)
+    matches = [
+        part
+        for part in dataset.partitions
+        if selector
+        in (part.identity, part.name, *(f"{node}:{part.name}" for node in part.workers or ()))
+    ] or [
+        part
+        for part in _match_file_name(dataset.partitions, selector)
+        if part.identity not in (unselected_identities or ())
+    ]
+    if not matches and unselected_identities is None:
+        raise NotFoundError(f"--partition {selector!r} matches no partition")
+    paths, origins = {part.name for part in matches}, {part.workers for part in matches}
+    if len(paths) > 1 or len(origins) < len(matches):
+        raise InvalidInputError(
+            f"--partition {selector!r} matches {len(matches)} partitions; "
+            "pass an identity from `dualgap dataset show`"
+        )
+    return matches
+
+
+def _match_file_name(partitions: Sequence[Partition], file_name: str) -> list[Partition]:
+    return [part for part in partitions if PurePath(part.name).name == file_name]
+
+
+def _require_known_order(partitions: Sequence[Partition], keep_last: int) -> None:
+    """Refuse a selection that depends on which partitions of release 0.1.0 form one import.
+
+    That release sorted the files of an import lexicographically.
+    """
+    possible_imports: list[list[Partition]] = []
+    previous_name = None
+    for part in partitions:
+        is_old = part.has_alphabetical_order
+        if not is_old or previous_name is None or part.name <= previous_name:
+            possible_imports.append([])
+        possible_imports[-1].append(part)
+        previous_name = part.name if is_old else None
+    ordered = [
+        part for group in possible_imports for part in sort_naturally(group, lambda item: item.name)
+    ]
+    if disputed := set(ordered[-keep_last:]) - set(partitions[-keep_last:]):
+        newest = next(part for part in reversed(ordered) if part in disputed)
+        raise InvalidInputError(
+            f"--keep-last {keep_last} would delete {newest.name!r}, which may be among the newest "
+            "partitions: release 0.1.0 stored the files of one import in alphabetical order; "
+            "delete the old partitions with --partition"
+        )

@@ -1,0 +1,299 @@
+"""Imports sources into a dataset: all of them in one commit, or none.
+
+This module lists, parses and commits. protocol/import_decision.py decides what is committed.
+"""
+
+import dataclasses
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
+from dualgap.client.datasets.partition_repair import PartitionRepair
+from dualgap.client.datasets.row_identities import wait_for_row_identities
+from dualgap.client.datasets.sources import Listing, Source, SourceLister, merge_equal_files
+from dualgap.client.session.connection import Connection
+from dualgap.errors import InvalidInputError, NotFoundError
+from dualgap.ingest.copies import find_copies
+from dualgap.ingest.import_planning import (
+    PartitionPlan,
+    SourceDescription,
+    find_known_partitions,
+    plan_partitions,
+)
+from dualgap.migrations.unrecorded_columns import confirm_columns
+from dualgap.protocol.api import AddPartitions, CountResponses, GetDataset
+from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import, is_inside
+from dualgap.protocol.records import Dataset, Partition
+from dualgap.protocol.validation import validate_count, validate_name
+from dualgap.rows.sampling import validate_sampling_rate
+from dualgap.runtime.concurrency import gather_results, run_blocking
+from dualgap.schema.specification import (
+    FeatureSpecification,
+    merge_specifications,
+    require_same_targets,
+)
+
+
+@dataclass(frozen=True)
+class ImportOptions:
+    negative_sampling_rate: float = 1.0
+    expected_partitions: int | None = None
+    max_invalid_rows: int = 0
+    rules: ImportRules = field(default_factory=ImportRules)
+    dry_run: bool = False
+
+
+async def import_sources(
+    connection: Connection,
+    dataset: str,
+    sources: Sequence[Source] | SourceLister,
+    options: ImportOptions,
+) -> ImportResult:
+    """A SourceLister is called again if a concurrent command has outdated its listing."""
+    validate_name("dataset", dataset)
+    validate_count("expected_partitions", options.expected_partitions)
+    validate_sampling_rate(options.negative_sampling_rate)
+    await wait_for_row_identities(connection, [dataset])
+
+    async def list_sources(specification: FeatureSpecification | None) -> Listing:
+        return await sources(specification) if callable(sources) else Listing(sources)
+
+    async def run_import(lease: RenewedLease) -> ImportResult:
+        planner = _ImportPlanner(connection, lease, dataset, list_sources, options)
+        # The first plan fills the caches, so that little time lies between a read and the commit.
+        result, _ = await lease.run_until_expired(planner.plan_import())
+
+        async def plan_change() -> AddPartitions:
+            nonlocal result
+            result, request = await lease.run_until_expired(planner.plan_import())
+            return request
+
+        if not options.dry_run:
+            await connection.send_planned_change(plan_change)
+        return result
+
+    return await run_with_lease(connection, run_import)
+
+
+async def find_dataset(connection: Connection, name: str) -> Dataset | None:
+    with suppress(NotFoundError):
+        return await connection.send_read(GetDataset(name))
+    return None
+
+
+class _ImportPlanner:
+    """Caches the listing, and the partitions that were written under one lease."""
+
+    def __init__(
+        self,
+        connection: Connection,
+        lease: RenewedLease,
+        name: str,
+        list_sources: SourceLister,
+        options: ImportOptions,
+    ) -> None:
+        self._connection, self._lease, self._name = connection, lease, name
+        self._list_sources, self._options = list_sources, options
+        self._listing: Listing | None = None
+        self._listed_specification: FeatureSpecification | None = None
+        self._listed_import_count = 0
+        self._listed_owners = set[tuple[str, str]]()
+        self._written: dict[bytes, Partition] = {}
+        self._repair = PartitionRepair(connection.blobs)
+
+    async def plan_import(self) -> tuple[ImportResult, AddPartitions]:
+        """Return the result and the request for the dataset's current state."""
+        record, rules = await find_dataset(self._connection, self._name), self._options.rules
+        stored = record.partitions if record else ()
+        listing = await self._update_listing(record.specification if record else None, stored)
+        sources = merge_equal_files(listing.sources)
+        descriptions = [source.description for source in sources]
+        _require_files(listing, stored if rules.replace else ())
+        specifications = [(f"dataset {self._name!r}", record.specification)] if record else []
+        listed = [(item.name, item.specification) for item in descriptions]
+        specification = merge_specifications(specifications + listed)
+        require_same_targets(listed if rules.replace else specifications + listed)
+
+        known = find_known_partitions(descriptions, stored, self._options.negative_sampling_rate)
+        written = await self._write_partitions(sources, self._plan_partitions(sources, stored))
+        _limit_invalid_rows(list(written.values()), self._options.max_invalid_rows)
+        await self._refuse_filtered_partitions(sources, known)
+        files = [
+            replace(
+                known.get(index) or written[index], name=source.description.name, paths=source.paths
+            )
+            for index, source in enumerate(sources)
+        ]
+        prefixes = await self._find_prefixes(
+            specification, stored, list(known.values()), list(written.values())
+        )
+        named_paths = frozenset[str]().union(*listing.named_paths.values())
+        result = await run_blocking(decide_import, stored, files, prefixes, named_paths, rules)
+
+        if not result.partitions:
+            raise InvalidInputError(
+                f"the files have no rows, so they cannot replace dataset {self._name!r}"
+                if record
+                else f"{descriptions[0].name}: neither this file nor another has a row with a "
+                "positive weight"
+            )
+        if result.missing:
+            require_same_targets(specifications + listed)
+        specification = await confirm_columns(specification, descriptions, written, result)
+        if not self._options.dry_run:
+            result = await self._restore_partitions(result, sources, files)
+        unchanged = {part.identity: part for part in stored}
+        changed = tuple(part for part in result.partitions if unchanged.get(part.identity) != part)
+        identities = tuple(part.identity for part in result.partitions)
+        # Also a request that changes nothing is sent, because it excludes a delayed deletion.
+        request = AddPartitions(
+            self._name, specification, changed, self._lease.write_sequence, identities
+        )
+        return result, request
+
+    async def _update_listing(
+        self, specification: FeatureSpecification | None, stored: Sequence[Partition]
+    ) -> Listing:
+        """A listing that precedes another import could delete a file that it has not seen.
+
+        It could also undo the other import's record of which partition has a listed path.
+        """
+        owners = {(path.resolved, part.identity) for part in stored for path in part.paths}
+        identities = {part.identity for part in stored}
+        moved = {path for path, owner in owners ^ self._listed_owners if owner in identities}
+        rules, import_count = self._options.rules, 0
+        if rules.replace or rules.overwrite:
+            import_count = await self._connection.send_read(CountResponses(("import", self._name)))
+        if (
+            self._listing is None
+            or import_count != self._listed_import_count
+            or any(p.resolved in moved for item in self._listing.sources for p in item.paths)
+            or (
+                specification != self._listed_specification
+                and any(
+                    source.description.specification != specification
+                    for source in self._listing.sources
+                )
+            )
+        ):
+            self._listing = await self._list_sources(specification)
+            self._listed_specification, self._listed_import_count = specification, import_count
+            self._listed_owners = owners
+        return self._listing
+
+    def _plan_partitions(
+        self, sources: Sequence[Source], stored: Sequence[Partition]
+    ) -> dict[int, PartitionPlan]:
+        return plan_partitions(
+            [source.description for source in sources],
+            stored,
+            self._options.negative_sampling_rate,
+            self._options.expected_partitions,
+            self._lease.write_sequence,
+            self._lease.leader_address,
+        )
+
+    async def _write_partitions(
+        self, sources: Sequence[Source], plans: Mapping[int, PartitionPlan]
+    ) -> dict[int, Partition]:
+        async def write_partition(index: int, plan: PartitionPlan) -> Partition:
+            key = msgspec.msgpack.encode((plan.identity, plan.source.specification))
+            if key not in self._written:
+                self._written[key] = await sources[index].write_partition(plan)
+            return self._written[key]
+
+        writes = (write_partition(index, plan) for index, plan in plans.items())
+        return dict(zip(plans, await gather_results(writes), strict=True))
+
+    async def _refuse_filtered_partitions(
+        self, sources: Sequence[Source], known: Mapping[int, Partition]
+    ) -> None:
+        """Skipping a stored file would omit the rows that only a smaller --features has dropped."""
+        indices = [
+            key for key in known if _may_have_more_rows(sources[key].description, known[key])
+        ]
+        plans = self._plan_partitions(sources, ()) if indices else {}
+        plans = {
+            index: replace(plans[index], max_invalid_rows=known[index].invalid_row_count)
+            for index in indices
+        }
+        for index, written in (await self._write_partitions(sources, plans)).items():
+            part = known[index]
+            if (row_count := part.invalid_row_count - written.invalid_row_count) > 0:
+                raise InvalidInputError(
+                    f"{written.name}: partition {part.name!r} has this file without {row_count} "
+                    f"rows that exceeded --features {part.feature_count}; delete that partition "
+                    "first"
+                )
+
+    async def _find_prefixes(
+        self,
+        specification: FeatureSpecification,
+        stored: Sequence[Partition],
+        known: Sequence[Partition],
+        written: Sequence[Partition],
+    ) -> list[tuple[Partition, Partition]]:
+        """find_copies reports only the longest partition, which the import may delete.
+
+        The listed files are therefore also compared without the other stored partitions. Earlier
+        releases, whose paths have no content_digest, could store a partition beside its prefix.
+        """
+        comparisons: list[tuple[Sequence[Partition], Sequence[Partition]]] = []
+        if written:
+            comparisons.append((known, written))
+            if set(known) != set(stored):
+                comparisons.append((stored, written))
+        paths = (path for part in stored for path in part.paths)
+        if not (self._options.rules.append or all(path.content_digest for path in paths)):
+            comparisons.append(((), stored))
+        prefixes = []
+        for others, new in comparisons:
+            copies = await find_copies(self._connection.blobs, specification, others, new)
+            partitions = [*others, *new]
+            prefixes += [(partitions[a], partitions[b]) for a, b in copies.prefixes.items()]
+        return prefixes
+
+    async def _restore_partitions(
+        self, result: ImportResult, sources: Sequence[Source], files: Sequence[Partition]
+    ) -> ImportResult:
+        kept = result.list_kept_partitions()
+        restored = await self._repair.restore_partitions(
+            result.skipped, sources, files, lambda: self._plan_partitions(sources, kept)
+        )
+        return dataclasses.replace(
+            result,
+            partitions=tuple(restored.get(part.identity, part) for part in result.partitions),
+            skipped=tuple(restored.get(part.identity, part) for part in result.skipped),
+            restored=tuple(restored.values()),
+        )
+
+
+def _require_files(listing: Listing, replaced: Sequence[Partition]) -> None:
+    """A path without files is a mistake, unless the rules for missing partitions apply to it."""
+    for path in listing.empty_paths:
+        if not any(is_inside(part, listing.named_paths[path]) for part in replaced):
+            raise InvalidInputError(f"no worker has files at {path!r} in its --import-directory")
+    if not (listing.sources or listing.empty_paths):
+        raise InvalidInputError("there are no files to import")
+
+
+def _limit_invalid_rows(written: Sequence[Partition], max_invalid_rows: int) -> None:
+    if (invalid_count := sum(part.invalid_row_count for part in written)) > max_invalid_rows:
+        worst = max(written, key=lambda part: part.invalid_row_count)
+        raise InvalidInputError(
+            f"{invalid_count} rows are invalid, more than --max-invalid-rows {max_invalid_rows}; "
+            f"{worst.name} has {worst.invalid_row_count}"
+        )
+
+
+def _may_have_more_rows(source: SourceDescription, stored: Partition) -> bool:
+    """Return whether rows that were skipped in the same file may be within the new --features."""
+    if source.specification.hashing or not stored.invalid_row_count:
+        return False
+    if source.feature_count:
+        return source.feature_count > stored.feature_count
+    return stored.stated_feature_count > 0 or stored.lacks_read_options()

@@ -1,0 +1,157 @@
+"""Sources that workers read from their own disks. No row passes through the client."""
+
+import asyncio
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+
+from dualgap.client.datasets.sources import Listing, Source
+from dualgap.client.session.connection import Connection
+from dualgap.errors import UnavailableError
+from dualgap.files.locations import AnyLocation, format_location, sort_naturally
+from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
+from dualgap.ingest.source_columns import unify_descriptions
+from dualgap.operations.worker_calls import create_operation_id, run_operation
+from dualgap.operations.worker_operations import (
+    DescribeWorkerFile,
+    FileListing,
+    ImportWorkerFile,
+    ListedFile,
+    ListWorkerFiles,
+)
+from dualgap.protocol.api import NodeStatus
+from dualgap.protocol.records import MAX_RECORDED_WORKERS, FilePath, Partition
+from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.retries import retry_unavailable
+from dualgap.schema.specification import ReadOptions
+
+# Per worker, which parses as many of them at once as its cores allow.
+MAX_OPEN_FILES = 16
+ABSENT_WORKER_REMEDY = "drain the worker to import without its files"
+
+
+class WorkerFiles:
+    """The files under paths on all workers. An unmodified file is described only once."""
+
+    def __init__(self, connection: Connection, paths: Sequence[AnyLocation]) -> None:
+        self._connection = connection
+        self._paths = tuple(map(format_location, paths))
+        self._semaphores = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(MAX_OPEN_FILES)
+        )
+        self._options: ReadOptions | None = None
+        self._descriptions: dict[SourceFile, SourceDescription] = {}
+
+    async def list_sources(self, options: ReadOptions) -> Listing:
+        """Order the files by name. Copies with one name on several workers are one source."""
+        listings = await _list_all_files(self._connection, self._paths)
+        named_paths = {
+            path: frozenset(form for _, item in listings for form in item.named_paths.get(path, ()))
+            for path in self._paths
+        }
+        empty_paths = sorted(
+            set(self._paths).intersection(*(item.empty_paths for _, item in listings))
+        )
+        if not (locations := _assign_workers(listings)):
+            return Listing((), named_paths, empty_paths)
+        if options != self._options:
+            self._options, self._descriptions = options, {}
+
+        async def describe_file(listed: ListedFile) -> None:
+            if listed.file not in self._descriptions:
+                request = DescribeWorkerFile(create_operation_id(), listed.file, options)
+                self._descriptions[listed.file] = await self._run_operation(
+                    locations[listed], request
+                )
+
+        await gather_results(map(describe_file, locations))
+        copies = defaultdict(list)
+        for listed in locations:
+            copies[listed.file.name, self._descriptions[listed.file].content_digest].append(listed)
+        groups = sort_naturally(map(copies.__getitem__, sorted(copies)), lambda x: x[0].file.name)
+        descriptions, unified_options = unify_descriptions(
+            [self._descriptions[group[0].file] for group in groups], options
+        )
+        remote_ids = {worker.node_id for worker, listing in listings if listing.is_remote}
+
+        def create_source(group: list[ListedFile], description: SourceDescription) -> Source:
+            async def write_partition(plan: PartitionPlan) -> Partition:
+                file = group[0].file
+                request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
+                partition: Partition = await self._run_operation(locations[group[0]], request)
+                return partition
+
+            workers = defaultdict[FilePath, set[str]](set)
+            for listed in group:
+                path = FilePath(listed.resolved, listed.aliases, (), description.content_digest)
+                workers[path].update(worker.node_id for worker in locations[listed])
+            paths = (
+                path
+                if len(node_ids) > MAX_RECORDED_WORKERS or node_ids & remote_ids
+                else replace(path, workers=tuple(sorted(node_ids)))
+                for path, node_ids in workers.items()
+            )
+            return Source(description, write_partition, tuple(paths))
+
+        sources = list(map(create_source, groups, descriptions))
+        return Listing(sources, named_paths, empty_paths)
+
+    async def _run_operation(
+        self, workers: list[NodeStatus], request: DescribeWorkerFile | ImportWorkerFile
+    ) -> Any:
+        connection = self._connection
+        async with self._semaphores[workers[0].node_id]:
+            return await run_operation(
+                connection.network, workers, request, connection.retry_timeout
+            )
+
+
+def _assign_workers(
+    listings: Sequence[tuple[NodeStatus, FileListing]],
+) -> dict[ListedFile, list[NodeStatus]]:
+    """Return the workers that have each file. The first reads it, which balances their loads."""
+    locations = defaultdict(list)
+    for worker, listing in listings:
+        for listed in listing.files:
+            locations[listed].append(worker)
+    file_counts = Counter[str]()
+    for workers in sorted(locations.values(), key=len):
+        workers.sort(key=lambda worker: file_counts[worker.node_id])
+        file_counts[workers[0].node_id] += 1
+    return locations
+
+
+async def _list_all_files(
+    connection: Connection, paths: tuple[str, ...]
+) -> list[tuple[NodeStatus, FileListing]]:
+    async def list_files(worker: NodeStatus) -> tuple[NodeStatus, FileListing]:
+        request = ListWorkerFiles(create_operation_id(), paths, worker.node_id)
+        timeout = connection.retry_timeout
+        return worker, await run_operation(connection.network, [worker], request, timeout)
+
+    workers = await retry_unavailable(partial(_list_workers, connection), connection.retry_timeout)
+    while True:
+        try:
+            return await gather_results(map(list_files, workers))
+        except UnavailableError as error:
+            node_ids = {worker.node_id for worker in workers}
+            # A drained worker that has stopped is listed until its heartbeat expires.
+            if any(worker.is_draining for worker in workers):
+                workers = await _list_workers(connection)
+            if node_ids <= {worker.node_id for worker in workers}:
+                raise UnavailableError(f"{error}; {ABSENT_WORKER_REMEDY}") from error
+
+
+async def _list_workers(connection: Connection) -> list[NodeStatus]:
+    """Return the workers that must answer, because each could hold files that no other has."""
+    nodes = (node for node in (await connection.get_status()).nodes if node.role == "worker")
+    workers = [node for node in nodes if node.is_live or not node.is_draining]
+    if not workers:
+        raise UnavailableError("the cluster has no worker")
+    for worker in workers:
+        if not worker.address:
+            raise UnavailableError(f"{worker.node_id} is absent; {ABSENT_WORKER_REMEDY}")
+    return workers

@@ -1,0 +1,1 @@
+"""Downloads, uploads, evaluates and audits model versions."""

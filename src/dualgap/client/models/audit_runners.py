@@ -1,0 +1,121 @@
+"""Runs the tasks of an audit in this process, or divides them among the workers."""
+
+import itertools
+import math
+import statistics
+from collections import Counter
+from collections.abc import Sequence
+from functools import partial
+from typing import Any
+
+from dualgap.checkpoints.committed_state import CONCURRENT_SHARD_READS
+from dualgap.client.session.connection import Connection
+from dualgap.errors import UnavailableError
+from dualgap.operations.audit_tasks import AuditTasks, list_owners
+from dualgap.operations.worker_calls import (
+    Worker,
+    create_operation_id,
+    run_hedged_operations,
+    run_operation,
+)
+from dualgap.operations.worker_operations import AuditShard, AuditSplit, SumLosses
+from dualgap.protocol.api import NodeStatus
+from dualgap.protocol.records import Version
+from dualgap.runtime.concurrency import gather_results, map_concurrently
+from dualgap.runtime.parallel import count_cores
+from dualgap.runtime.retries import is_retryable
+from dualgap.solver.certificate.audit import RowAudit, ShardAudit
+from dualgap.storage.digests import Digest
+from dualgap.training.manifest import Manifest
+from dualgap.transport.calls import Reply, Request
+
+Audits = tuple[list[RowAudit], list[ShardAudit]]
+MAX_ATTEMPT_COUNT = 3
+
+
+class LocalRunner:
+    def __init__(self, connection: Connection) -> None:
+        self._tasks = AuditTasks(connection.blobs, connection.blobs, count_cores())
+
+    async def sum_losses(self, version: Version) -> float:
+        return await self._tasks.sum_losses(SumLosses("", version, 0, 1))
+
+    async def audit_manifest(self, digest: Digest, manifest: Manifest) -> Audits:
+        audit, updates = await self._tasks.audit_split(AuditSplit("", digest, 0, 1))
+
+        async def get_update(index: int) -> bytes:
+            return updates[index]
+
+        return [audit], await map_concurrently(
+            lambda index: self._tasks.audit_shard(digest, index, [partial(get_update, index)]),
+            range(len(updates)),
+            CONCURRENT_SHARD_READS,
+        )
+
+
+class WorkerRunner:
+    """Column sums pass from worker to worker. The client receives a few numbers from each."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    async def sum_losses(self, version: Version) -> float:
+        connection, delay = self._connection, version.round_deadline_seconds
+        workers = await connection.list_workers()
+        count = len(workers)
+        splits = [SumLosses(create_operation_id(), version, index, count) for index in range(count)]
+        losses: list[float] = await connection.blobs.await_with_servers(
+            run_hedged_operations(
+                connection.network, workers, splits, delay, connection.retry_timeout
+            )
+        )
+        return math.fsum(losses)
+
+    async def audit_manifest(self, digest: Digest, manifest: Manifest) -> Audits:
+        """After a failure, the other workers still have the results of their splits."""
+        count = len(list_owners(manifest))
+        splits = [AuditSplit(create_operation_id(), digest, index, count) for index in range(count)]
+        for _ in range(MAX_ATTEMPT_COUNT - 1):
+            try:
+                return await self._run_attempt(manifest, splits)
+            except UnavailableError as error:
+                if not is_retryable(error):
+                    raise
+        return await self._run_attempt(manifest, splits)
+
+    async def _run_attempt(self, manifest: Manifest, splits: list[AuditSplit]) -> Audits:
+        workers = await self._connection.list_workers()
+        by_id = {worker.node_id: worker for worker in workers}
+        sources = tuple(
+            (by_id.get(owner, workers[split.split_index % len(workers)]), split)
+            for owner, split in zip(list_owners(manifest), splits, strict=True)
+        )
+
+        # The job gave few blocks to slow workers, and the audit would wait for a shard on one.
+        counts = Counter[str]()
+        for group in manifest.groups:
+            counts[group.worker_id] += len(group.block_ids)
+        median_count = statistics.median(counts[node_id] for node_id in by_id)
+        auditors = [worker for worker in workers if 2 * counts[worker.node_id] >= median_count]
+
+        async def audit_shard(index: int) -> ShardAudit:
+            request = AuditShard(create_operation_id(), index, sources)
+            return await self._run_operation([auditors[index % len(auditors)]], request)
+
+        async def audit_split(worker: NodeStatus, split: AuditSplit) -> RowAudit:
+            return (await self._run_operation([worker], split)).rows
+
+        rows = gather_results(itertools.starmap(audit_split, sources))
+        shards = map_concurrently(audit_shard, range(len(manifest.shards)), 4 * len(auditors))
+        results: list[Any] = await gather_results([rows, shards])
+        return results[0], results[1]
+
+    async def _run_operation(
+        self, workers: Sequence[Worker], request: Request[Reply | None]
+    ) -> Reply:
+        connection = self._connection
+        operation = run_operation(connection.network, workers, request, connection.retry_timeout)
+        return await connection.blobs.await_with_servers(operation)
+
+
+Runner = LocalRunner | WorkerRunner

@@ -1,0 +1,54 @@
+"""Reports the metrics of a model version on a stored dataset."""
+
+import math
+from typing import Any
+
+from dualgap.client.session.connection import Connection
+from dualgap.errors import CollectedError, MissingBlobError, RetryTimeoutError
+from dualgap.model.metrics import report_metrics, validate_calibration_bins
+from dualgap.operations.dataset_evaluation import evaluate_dataset
+from dualgap.protocol.api import GetDataset, GetVersion
+from dualgap.protocol.records import Dataset, Version
+from dualgap.runtime.concurrency import get_loop_time
+
+
+async def read_version_and_dataset(
+    connection: Connection, model: str, selector: str, name: str
+) -> tuple[Version, Dataset]:
+    """Return values of one state: reads alternate until one of them repeats its result."""
+    version = await connection.send_read(GetVersion(model, selector))
+    dataset = None
+    while dataset != (dataset := await connection.send_read(GetDataset(name))):
+        if version == (version := await connection.send_read(GetVersion(model, selector))):
+            break
+    return version, dataset
+
+
+async def evaluate_version(
+    connection: Connection, model: str, selector: str, name: str, calibration_bins: int | None
+) -> dict[str, Any]:
+    """Start again if the rows or weights are replaced and collected during the evaluation."""
+    version, dataset = await read_version_and_dataset(connection, model, selector, name)
+    deadline = math.inf
+    while True:
+        workers = await connection.list_workers()
+        try:
+            async with connection.track_servers():
+                evaluation = evaluate_dataset(
+                    connection.blobs, workers, version, name, dataset, connection.retry_timeout
+                )
+                result = await connection.blobs.await_with_servers(evaluation)
+            break
+        except (MissingBlobError, CollectedError) as error:
+            # These reads raise the error of a version or dataset that no longer exists.
+            previous = version.version, dataset.partitions
+            version, dataset = await read_version_and_dataset(connection, model, selector, name)
+            if (version.version, dataset.partitions) == previous:
+                raise
+            if get_loop_time() >= deadline:
+                message = f"model {model!r} or dataset {name!r} changed during each evaluation"
+                raise RetryTimeoutError(message) from error
+            deadline = min(deadline, get_loop_time() + connection.retry_timeout)
+    validate_calibration_bins(result.metadata.objective.loss, calibration_bins)
+    metrics = report_metrics(result.metadata, result.sums, calibration_bins)
+    return {"version": version.version, **metrics}

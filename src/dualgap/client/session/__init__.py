@@ -1,0 +1,1 @@
+"""A client's connection, retries and event loop."""

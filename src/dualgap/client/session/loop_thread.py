@@ -1,0 +1,82 @@
+"""An event loop in a private thread, through which synchronous code runs coroutines."""
+
+import asyncio
+import os
+import threading
+from collections.abc import Callable, Coroutine
+from concurrent.futures import CancelledError, Future
+from typing import Any, TypeVar
+
+from dualgap.client.session.daemon_executor import DaemonExecutor
+from dualgap.client.session.resolving_loop import ResolvingLoop
+from dualgap.errors import DualgapError
+from dualgap.runtime.parallel import count_cores
+from dualgap.transport.event_loop import create_event_loop
+
+Result = TypeVar("Result")
+SPARE_THREAD_COUNT = 8
+
+
+class LoopThread:
+    """release_resources runs on the loop at close, after pending calls have been cancelled."""
+
+    def __init__(self, release_resources: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        self._release_resources = release_resources
+        self._process_id = os.getpid()
+        self._loop = create_event_loop(ResolvingLoop)
+        self._loop.set_default_executor(DaemonExecutor(count_cores() + SPARE_THREAD_COUNT))
+        self._stop_event = asyncio.Event()
+        self._lock = threading.Lock()
+        self._futures: set[Future[Any]] = set()
+        self._is_closed = False
+        self._creator_native_id = threading.get_native_id()
+        self._thread = threading.Thread(target=self._run_loop, name="dualgap-client", daemon=True)
+        self._thread.start()
+        if self._thread.native_id == self._creator_native_id:
+            self._loop.close()
+            raise DualgapError(
+                "dualgap needs native threads, but gevent or eventlet has patched threading; "
+                "use `gunicorn -k gthread`, or a process without monkey patching"
+            )
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        """Thread-safe. A KeyboardInterrupt in the caller cancels the coroutine."""
+        with self._get_lock():
+            if not self._is_running():
+                coroutine.close()
+                raise DualgapError("the client is closed, or was created before a fork")
+            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+            self._futures.add(future)
+        try:
+            return future.result()
+        except CancelledError:
+            raise DualgapError("the client was closed during the call") from None
+        finally:
+            with self._lock:
+                future.cancel()
+                self._futures.remove(future)
+
+    def close(self) -> None:
+        with self._get_lock():
+            if not self._is_running():
+                return
+            self._is_closed = True
+            for future in self._futures:
+                future.cancel()
+            self._loop.call_soon_threadsafe(self._stop_event.set)
+        self._thread.join()
+
+    def _get_lock(self) -> threading.Lock:
+        """A forked child may have inherited the lock from a thread that it does not have."""
+        return self._lock if self._process_id == os.getpid() else threading.Lock()
+
+    def _is_running(self) -> bool:
+        """After a fork from C, is_alive still reports the threads of the parent."""
+        return not self._is_closed and self._process_id == os.getpid() and self._thread.is_alive()
+
+    def _run_loop(self) -> None:
+        if threading.get_native_id() == self._creator_native_id:
+            return  # In a greenlet, uvloop would block all others.
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._stop_event.wait())
+            runner.run(self._release_resources())

@@ -1,0 +1,1 @@
+"""Queues and plans jobs, and runs their rounds on workers and servers."""

@@ -1,0 +1,396 @@
+"""Runs a job's rounds from its last commit until it is certified or reaches max_rounds."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Collection, Sequence
+
+from msgspec.structs import replace
+
+from dualgap.checkpoints.committed_state import find_manifest
+from dualgap.coordinator.jobs.attempt_runner import AttemptRunner
+from dualgap.coordinator.jobs.cold_restart import can_restart_cold, restart_job_cold
+from dualgap.coordinator.jobs.job_planning import recompute_job_sums, restart_job
+from dualgap.coordinator.jobs.shard_pool import ShardPool
+from dualgap.coordinator.jobs.worker_pool import WorkerPool
+from dualgap.coordinator.state.term import Term
+from dualgap.errors import DualgapError, NotCertifiedError, UnavailableError
+from dualgap.protocol import transitions
+from dualgap.protocol.records import Job, Root, RoundRecord, Version
+from dualgap.runtime.concurrency import Result, run_blocking
+from dualgap.runtime.phase_timer import PhaseTimer
+from dualgap.scheduling.timing import Timing
+from dualgap.solver.certificate.bounds import Bounds
+from dualgap.solver.controller.safeguard import StalledJobError
+from dualgap.solver.parameters import StepKind, StepParameters
+from dualgap.solver.steps import (
+    Decision,
+    calibrate_intercept,
+    complete_step,
+    compute_absent_fraction,
+    decide_step,
+    estimate_next_residuals,
+    plan_step,
+)
+from dualgap.storage.records import EncodedRecord
+from dualgap.training import measurements
+from dualgap.training.attempt import Attempt
+from dualgap.training.block_table import BlockTable
+from dualgap.training.evaluation import Evaluation
+from dualgap.training.manifest import DualGroup, Manifest, Plan, create_weight_index, replace_groups
+from dualgap.training.messages import ApplyStep, Phase, SumUpdates
+from dualgap.training.planning import find_class_mismatch
+
+logger = logging.getLogger(__name__)
+
+MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 2.0
+MAX_INLINE_DENSE_COUNT = 64
+# After this many consecutive models that passes evaluated only partly, a round waits for all rows.
+MAX_UNEVALUATED_MODEL_COUNT = 4
+
+
+async def create_job_runner(term: Term, job: Job) -> "JobRunner":
+    if (head := await find_manifest(term.blobs, job.head)) is None:
+        return await create_job_runner(term, await restart_job(term, job))
+    manifest, plan = head
+    if not manifest.has_verified_sums and (mismatch := find_class_mismatch(plan)):
+        raise NotCertifiedError(mismatch)
+    if not manifest.has_verified_sums:
+        return await create_job_runner(term, await recompute_job_sums(term, job, manifest, plan))
+    table = await term.read_block_table(plan)
+    # Workers cache the blocks whose duals they wrote last, in this job or else in the previous one.
+    groups = manifest.groups
+    versions = [model.versions[-1] for model in term.writer.root.models.values() if model.versions]
+    if versions and not any(group.chain for group in groups):
+        newest = max(versions, key=lambda version: version.committed_at)
+        with contextlib.suppress(DualgapError):  # This job needs no blob of that version.
+            if previous := await find_manifest(term.blobs, newest.manifest):
+                previous_table = await term.read_block_table(previous[1])
+                groups = table.inherit_groups(previous[0].groups, previous_table)
+    return JobRunner(term, job, plan, manifest, table, [group for group in groups if group.chain])
+
+
+class JobRunner:
+    def __init__(
+        self,
+        term: Term,
+        job: Job,
+        plan: Plan,
+        manifest: Manifest,
+        table: BlockTable,
+        cached_groups: Sequence[DualGroup],
+    ) -> None:
+        self.job = job
+        self._term = term
+        self._plan, self._problem, self._table = plan, plan.problem, table
+        self._timing = Timing(
+            job.recent_rounds[-1].deadline_seconds if job.recent_rounds else None,
+            # The rounds of a warm start are as long as those of the job that it continues.
+            plan.problem.is_warm * term.worker_history.round_seconds.get(job.options.model, 0.0),
+        )
+        self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._timing)
+        self._shards = ShardPool(term, self._timing, plan.problem)
+        self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
+        self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
+        self._commit_seconds = 0.0
+        term.get_elapsed_seconds(job)  # Starts this term's clock for the job.
+        self._retired_ids = range(table.current_count, len(table))
+        self._start_from(manifest)
+
+    async def run_job(self) -> None:
+        """Return when the job has ended, or has a new plan that needs another runner."""
+        retry_seconds = 0.0
+        link_probe = asyncio.create_task(self._shards.suspend_partitioned_servers())
+        try:
+            while self.job.is_active:
+                timer = PhaseTimer(self._term.context.get_monotonic_time)
+                try:
+                    with self._term.writer.hold_write_sequence() as write_sequence:
+                        await self._run_round(write_sequence, timer)
+                    retry_seconds = 0.0
+                    link_probe.cancel()
+                except StalledJobError:
+                    round_number = self.workers.manifest.round
+                    return await restart_job_cold(self._term, self.job, self._plan, round_number)
+                except NotCertifiedError:
+                    raise
+                except DualgapError as error:
+                    logger.warning("attempt_aborted error=%r", str(error))
+                    self.workers.record_error(self._term.context.node_id, error)
+                    self._timing.record_aborted_round(timer.get_elapsed_seconds())
+                    retry_seconds = min(MAX_RETRY_SECONDS, retry_seconds + MIN_RETRY_SECONDS)
+                    await asyncio.sleep(retry_seconds)
+        finally:
+            link_probe.cancel()
+            self.workers.close()
+            history = self._term.worker_history
+            history.round_seconds[self.job.options.model] = self._timing.get_round_seconds()
+
+    def _start_from(self, manifest: Manifest) -> None:
+        table = self._table
+        self._evaluation = Evaluation(
+            self.job.head, self._problem, manifest.solver, table.current_count
+        )
+        if manifest.solver.is_model and self._retired_ids:
+            self.workers.scheduler.drop_blocks(self._retired_ids)
+            self._retired_ids = range(0)
+
+    async def _run_algebra(self, function: Callable[..., Result], *arguments: object) -> Result:
+        """The factorizations of a large dense block can outlast the leader's lease."""
+        if self._problem.dense_count > MAX_INLINE_DENSE_COUNT:
+            return await run_blocking(function, *arguments)
+        return function(*arguments)
+
+    async def _run_round(self, write_sequence: int, timer: PhaseTimer) -> None:
+        """Run one attempt, which also evaluates its base. Commit it, or end the job at the base."""
+        base = self.workers.manifest
+        parameters = await self._run_algebra(plan_step, self._problem, base.solver)
+        is_last = base.round >= self.job.options.max_rounds
+        attempt, bounds = None, None
+        # A pass without steps takes half as long, and its update would be discarded.
+        if base.solver.is_model and (is_last or self._expects_certificate(base)):
+            bounds = await self._evaluate_head(write_sequence, parameters)
+        if not (is_last or self._is_certified(bounds)):
+            phase: Phase = "statistics" if parameters.is_statistics else "pass"
+            attempt = await self._run_phase(
+                phase, write_sequence, parameters, base.pending_block_ids
+            )
+            if base.solver.is_model:
+                bounds = self._evaluation.compute_bounds()
+                if bounds is None and self._evaluation.is_probably_certified():
+                    bounds = await self._evaluate_head(write_sequence, parameters)
+                elif self.job.unevaluated_model_count >= MAX_UNEVALUATED_MODEL_COUNT:
+                    bounds = await self._evaluate_owned_blocks(write_sequence, parameters)
+        timer.end_phase("workers")
+        timer.split_phase("workers", "assign", attempt.wait_seconds if attempt else 0.0)
+        if reason := self._evaluation.find_failure_reason():
+            return await self._finish_job(bounds, reason)
+        if attempt is not None and not self._is_certified(bounds):
+            try:
+                manifest = await self._aggregate_updates(attempt, write_sequence, timer)
+            except StalledJobError as error:
+                if can_restart_cold(self.job, self._problem, base.round):
+                    raise
+                bounds = await self._evaluate_head(write_sequence, parameters)
+                return await self._finish_job(bounds, str(error))
+            await self._commit_round(attempt, manifest, bounds, write_sequence, timer)
+            self._timing.record_round(
+                sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"]
+            )
+            return
+        decision = None
+        if self._is_certified(bounds):
+            decision = calibrate_intercept(
+                self._problem, base.solver, self._evaluation.row_sums.tolist()
+            )
+        if decision is None:
+            await self._finish_job(bounds)
+        elif is_last and base.step is not None and base.step.kind == StepKind.CALIBRATE:
+            await self._finish_job(None)
+        else:
+            # Readers must not take the base for a certified model, so it gets no gap.
+            await self._commit_round(
+                None, self._create_manifest(decision), None, write_sequence, timer
+            )
+
+    def _expects_certificate(self, base: Manifest) -> bool:
+        if base.step is not None and base.step.kind == StepKind.CALIBRATE:
+            return True
+        return sum(estimate_next_residuals(self._problem, base.solver)) <= self._problem.target_gap
+
+    async def _run_phase(
+        self,
+        phase: Phase,
+        write_sequence: int,
+        parameters: StepParameters,
+        block_ids: Collection[int] | None,
+    ) -> Attempt:
+        attempt = await self._attempts.run_phase(
+            phase, self.job.head, write_sequence, parameters, block_ids
+        )
+        if phase != "statistics":
+            for result in attempt.included.values():
+                self._evaluation.add_report(result)
+        return attempt
+
+    def _is_certified(self, bounds: Bounds | None) -> bool:
+        version, target_gap = self.job.get_dual_bound_version(), self._problem.target_gap
+        return bounds is not None and transitions.compute_gap(bounds, version) <= target_gap
+
+    async def _evaluate_head(self, write_sequence: int, parameters: StepParameters) -> Bounds:
+        while (bounds := self._evaluation.compute_bounds()) is None:
+            await self._run_phase(
+                "evaluation", write_sequence, parameters, self._evaluation.get_missing_blocks()
+            )
+        return bounds
+
+    async def _evaluate_owned_blocks(
+        self, write_sequence: int, parameters: StepParameters
+    ) -> Bounds | None:
+        """Like _evaluate_head, but return None instead of waiting for an absent worker's blocks."""
+        evaluation, scheduler = self._evaluation, self.workers.scheduler
+        with contextlib.suppress(UnavailableError):
+            while evaluation.get_missing_blocks() and not scheduler.count_unowned_blocks():
+                block_ids = evaluation.get_missing_blocks()
+                await self._run_phase("evaluation", write_sequence, parameters, block_ids)
+        return evaluation.compute_bounds()
+
+    async def _aggregate_updates(
+        self, attempt: Attempt, write_sequence: int, timer: PhaseTimer
+    ) -> Manifest:
+        """Have the shards apply the included updates durably, and return the next manifest."""
+        base = self.workers.manifest
+        attempt_id, parameters = attempt.request.attempt_id, attempt.request.parameters
+        included = tuple(sorted(attempt.included))
+        results = [attempt.included[worker_id] for worker_id in included]
+        reports, pending_ids = [result.report for result in results], set[int]()
+        if parameters.is_statistics:
+            pending_ids = set(
+                range(len(self._table))
+                if base.pending_block_ids is None
+                else base.pending_block_ids
+            )
+            pending_ids.difference_update(*(result.evaluated_block_ids for result in results))
+        absent_fraction = compute_absent_fraction(self._problem, parameters, reports)
+        reductions = await self._shards.call_shards(
+            attempt,
+            lambda shard: SumUpdates(
+                attempt_id, shard, included, parameters.proximal, absent_fraction
+            ),
+        )
+        decision = await self._run_algebra(
+            decide_step,
+            self._problem,
+            base.solver,
+            parameters,
+            reports,
+            reductions,
+            not pending_ids,
+        )
+        timer.end_phase("sum")
+        timeout = self._timing.get_transfer_timeout()
+        stored = await self._shards.call_shards(
+            attempt,
+            lambda shard: ApplyStep(attempt_id, shard, decision.step, write_sequence, timeout),
+        )
+        timer.end_phase("step")
+        timer.split_phase("step", "fsync", max(shard.write_seconds for shard in stored))
+        self._shards.record_sent_bytes([shard.sent_byte_count for shard in stored])
+        groups = replace_groups(
+            base.groups, [result.staged_group for result in results if result.staged_group]
+        )
+        if parameters.is_statistics and not pending_ids:
+            groups = self._table.remove_retired_blocks(groups)
+        state = complete_step(self._problem, decision, [shard.summary for shard in stored])
+        return replace(
+            self._create_manifest(Decision(state, decision.step)),
+            groups=groups,
+            shards=tuple(shard.parts for shard in stored),
+            included_workers=included,
+            pending_block_ids=tuple(sorted(pending_ids)) or None,
+        )
+
+    def _create_manifest(self, decision: Decision) -> Manifest:
+        """Return the successor of the head, with the same duals and shards."""
+        base = self.workers.manifest
+        return replace(
+            base,
+            round=base.round + 1,
+            solver=decision.state,
+            base=self.job.head,
+            included_workers=(),
+            base_shards=base.shards if base.solver.is_model else (),
+            starting_weights=None if base.solver.is_model else base.starting_weights,
+            base_solver=base.solver,
+            step=decision.step,
+        )
+
+    async def _commit_round(
+        self,
+        attempt: Attempt | None,
+        manifest: Manifest,
+        base_bounds: Bounds | None,
+        write_sequence: int,
+        timer: PhaseTimer,
+    ) -> None:
+        options, context, base = self.job.options, self._term.context, self.job.head
+        records, results = [EncodedRecord.create(manifest)], attempt.included if attempt else {}
+        deadline_seconds = (
+            attempt.deadline_seconds if attempt else self._timing.get_deadline_seconds()
+        )
+        head, version, reports = records[0].digest, None, list(results.values())
+        if manifest.solver.is_model:
+            records.append(EncodedRecord.create(create_weight_index(self._plan, manifest)))
+            number = transitions.get_model(self._term.writer.root, options.model).next_version
+            is_constant = not (self._problem.is_warm or self.workers.manifest.solver.is_model)
+            version = Version(
+                model=options.model,
+                version=number if is_constant else 0,
+                job=options.job_id,
+                round=manifest.round,
+                manifest=head,
+                target_gap=self._problem.target_gap,
+                round_deadline_seconds=deadline_seconds,
+                included_workers=len(reports),
+                committed_at=context.get_wall_time(),
+                weights=records[1].digest,
+            )
+        record = RoundRecord(
+            round=manifest.round,
+            elapsed_seconds=self._term.get_elapsed_seconds(self.job),
+            sent_byte_count=self._count_sent_bytes(),
+            deadline_seconds=deadline_seconds,
+            included_workers=len(reports),
+            phase_seconds=measurements.compute_median_phases(reports) | timer.phase_seconds,
+            traffic=measurements.sum_traffic(reports),
+            slowest_workers=measurements.find_slowest_workers(results),
+            unevaluated_block_count=len(self._evaluation.get_missing_blocks())
+            * self.workers.manifest.solver.is_model,
+            version=version,
+        )
+
+        def add_round(root: Root) -> Root:
+            root = self._record_evaluation(root, base_bounds)
+            return transitions.commit_round(root, options.job_id, base, head, record)
+
+        root = await self._term.writer.commit_change(add_round, write_sequence, records)
+        self.job = transitions.get_job_at(root, options.job_id, head)
+        timer.end_phase("commit")
+        self._commit_seconds = timer.phase_seconds["commit"]
+        logger.info(
+            "round_committed job=%s round=%d workers=%d", options.job_id, record.round, len(reports)
+        )
+        self.workers.record_commit(manifest)
+        self._start_from(manifest)
+
+    def _record_evaluation(self, root: Root, bounds: Bounds | None) -> Root:
+        job_id, head = self.job.options.job_id, self.job.head
+        is_publishable = self._is_certified(bounds) or self._evaluation.is_publishable()
+        if is_publishable and transitions.is_head_unpublished(self.job):
+            root = transitions.publish_head(root, job_id, head)
+        return transitions.record_evaluation(root, job_id, head, bounds, self._commit_seconds)
+
+    async def _finish_job(self, bounds: Bounds | None, failure_reason: str = "") -> None:
+        """Commit the head's certificate and the end of the job together."""
+        options, head = self.job.options, self.job.head
+        job_id, seconds = options.job_id, self._term.get_elapsed_seconds(self.job)
+        is_certified, byte_count = self._is_certified(bounds), self._count_sent_bytes()
+
+        def end_job(root: Root) -> Root:
+            root = self._record_evaluation(root, bounds)
+            root = transitions.record_sent_bytes(root, job_id, head, byte_count)
+            if is_certified:
+                reason = f"the gap is at most {self._problem.target_gap:g}"
+                return transitions.finish_job(root, job_id, "certified", reason, seconds)
+            reason = failure_reason or f"reached max_rounds={options.max_rounds}"
+            return transitions.finish_job(root, job_id, "failed", reason, seconds)
+
+        self.job = await self._term.reader.read_job(
+            await self._term.writer.commit_change(end_job), job_id
+        )
+        logger.info(
+            "job_finished job=%s state=%s reason=%r", job_id, self.job.state, self.job.reason
+        )
+
+    def _count_sent_bytes(self) -> int:
+        return self._byte_count_offset + self._term.membership.sent_byte_count

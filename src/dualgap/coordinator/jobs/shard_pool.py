@@ -1,0 +1,236 @@
+"""Places a job's shards on servers, calls them, and moves them off failed or slow servers."""
+
+import asyncio
+import logging
+import math
+import statistics
+from collections.abc import Callable, Collection, Mapping, Sequence
+from itertools import filterfalse
+from typing import Any, TypeVar
+
+import numpy as np
+
+from dualgap.coordinator.jobs.server_links import find_partitioned_servers
+from dualgap.coordinator.state.term import Term
+from dualgap.errors import MemoryFullError, NotCertifiedError, UnavailableError
+from dualgap.membership.heartbeats import NodeIdentity
+from dualgap.runtime.concurrency import await_with_check, gather_results
+from dualgap.scheduling.timing import Timing
+from dualgap.solver.problem import Problem
+from dualgap.training.attempt import Attempt
+from dualgap.training.manifest import Manifest
+from dualgap.training.memory import compute_shard_capacity, find_shard_shortage
+from dualgap.training.messages import ResendUpdate, ShardReference
+from dualgap.transport.calls import Request
+
+logger = logging.getLogger(__name__)
+Reply = TypeVar("Reply")
+RequestFactory = Callable[[ShardReference], Request[Reply]]
+# A server is slow if its shard takes this many times the median, and that part of a deadline.
+SLOW_SERVER_RATIO = 4
+SUSPENSION_DEADLINES = 4
+LINK_PROBE_DELAY_SECONDS = 1.0
+
+
+def place_shards(
+    current: Sequence[str | None],
+    server_ids: Collection[str],
+    capacities: Mapping[str, int] | None = None,
+) -> list[str]:
+    """Return a balanced server id for each shard, keeping current ones where possible.
+
+    capacities has each server's maximum number of shards. Their sum must cover all shards.
+    """
+    capacities = capacities or dict.fromkeys(server_ids, len(current))
+    for max_count in range(-(-len(current) // len(server_ids)), len(current) + 1):
+        limits = {key: min(max_count, capacities[key]) for key in server_ids}
+        if sum(limits.values()) >= len(current):
+            break
+    counts = dict.fromkeys(sorted(server_ids), 0)
+    placement: dict[int, str] = {}
+    for index, server_id in enumerate(current):
+        if server_id in counts and counts[server_id] < limits[server_id]:
+            placement[index] = server_id
+            counts[server_id] += 1
+    for index in range(len(current)):
+        if index not in placement:
+            candidates = (key for key in counts if counts[key] < limits[key])
+            placement[index] = min(candidates, key=counts.__getitem__)
+            counts[placement[index]] += 1
+    return [placement[index] for index in range(len(current))]
+
+
+class ShardPool:
+    """A shard that moves during an attempt gets the updates and the leader's calls again."""
+
+    def __init__(self, term: Term, timing: Timing, problem: Problem) -> None:
+        self._term, self._timing, self._shard_count = term, timing, problem.shard_count
+        self._problem = problem
+        # Since when the live servers have lacked the memory for the shards.
+        self._shortage_time = math.inf
+        self._servers: list[NodeIdentity] = []
+        self._references: list[ShardReference] = []
+        self._moved_indices: set[int] = set()
+        self._earlier_calls: list[RequestFactory[Any]] = []
+        self._call_seconds = np.zeros(problem.shard_count)
+        self._slow_servers: list[NodeIdentity] = []
+        self._partitioned_servers: set[NodeIdentity] = set()
+        self._first_assignment = asyncio.Event()
+
+    async def suspend_partitioned_servers(self) -> None:
+        """Run this beside the first round, whose transfer timeouts no measurement shortens."""
+        await self._first_assignment.wait()
+        await asyncio.sleep(LINK_PROBE_DELAY_SECONDS)
+        for server in await find_partitioned_servers(self._term):
+            self._suspend_node(server.node_id, "cut off from the workers or the other servers")
+            self._partitioned_servers.add(server)
+
+    def assign_servers(self, manifest: Manifest) -> None:
+        """Prepare an attempt whose base is manifest."""
+        self._suspend_slow_servers()
+        self._place_shards()
+        self._first_assignment.set()
+        self._moved_indices, self._earlier_calls = set(), []
+        self._references = [
+            ShardReference(manifest.plan, index, parts, manifest.round == 0 or not parts)
+            for index, parts in enumerate(manifest.shards)
+        ]
+
+    def get_locations(self) -> tuple[tuple[str, ShardReference], ...]:
+        """Return the server address and the base state of each shard."""
+        return tuple(zip((item.address for item in self._servers), self._references, strict=True))
+
+    def has_silent_server(self) -> bool:
+        """Tell whether a shard's server has missed a heartbeat, so that workers may wait for it."""
+        membership = self._term.membership
+        time = min(membership.members[item.node_id].last_heartbeat_time for item in self._servers)
+        return membership.time - time > 2 * membership.get_heartbeat_seconds()
+
+    def replace_lost_servers(self) -> None:
+        if not all(map(self._is_live, self._servers)):
+            self._place_shards()
+
+    def suspend_server(self, address: str, reason: str) -> None:
+        for node_id in {item.node_id: item for item in self._servers if item.address == address}:
+            self._suspend_node(node_id, reason)
+
+    def _suspend_node(self, node_id: str, reason: str) -> None:
+        logger.warning("server_suspended server=%s reason=%r", node_id, reason)
+        seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
+        self._term.membership.suspend_node(node_id, seconds)
+
+    def record_sent_bytes(self, sent_byte_counts: Sequence[int]) -> None:
+        for server, count in zip(self._servers, sent_byte_counts, strict=True):
+            self._term.membership.record_sent_bytes(server.node_id, count)
+
+    async def call_shards(
+        self, attempt: Attempt, create_request: RequestFactory[Reply]
+    ) -> list[Reply]:
+        """Call every shard of a closed attempt. A failed call is repeated on another server."""
+
+        async def call_shard(index: int) -> Reply:
+            server = self._servers[index]
+            try:
+                return await self._call_shard(attempt, index, create_request)
+            except UnavailableError as error:
+                logger.warning("shard_call_repeated server=%s error=%r", server.node_id, str(error))
+                self._place_shards()
+                return await self._call_shard(attempt, index, create_request)
+
+        replies = await gather_results(map(call_shard, range(self._shard_count)))
+        self._earlier_calls.append(create_request)
+        return replies
+
+    async def _call_shard(
+        self, attempt: Attempt, index: int, create_request: RequestFactory[Reply]
+    ) -> Reply:
+        context, server, shard = self._term.context, self._servers[index], self._references[index]
+        if index in self._moved_indices:
+            resend = ResendUpdate(attempt.request.attempt_id, index, server.address)
+            workers = (self._term.membership.members[key].identity for key in attempt.included)
+            await gather_results(self._call_node(worker, resend, server) for worker in workers)
+            for create_earlier_request in self._earlier_calls:
+                await self._call_node(server, create_earlier_request(shard), server)
+            if self._servers[index] is server:
+                self._moved_indices.discard(index)
+        start_time = context.get_monotonic_time()
+        reply = await self._call_node(server, create_request(shard), server)
+        self._call_seconds[index] += context.get_monotonic_time() - start_time
+        return reply
+
+    async def _call_node(
+        self, node: NodeIdentity, request: Request[Reply], server: NodeIdentity
+    ) -> Reply:
+        """Call node, and give up as soon as it or server is lost."""
+
+        def require_live_nodes() -> None:
+            if lost := next(filterfalse(self._is_live, (node, server)), None):
+                raise UnavailableError(f"node {lost.node_id} is absent, cut off or restarted")
+
+        timeout = self._timing.get_transfer_timeout()
+        try:
+            call = self._term.context.network.call(node.address, request, timeout)
+            return await await_with_check(call, require_live_nodes, self._term.get_tick_seconds())
+        except UnavailableError as error:
+            if node is server:
+                self.suspend_server(server.address, str(error))
+            raise
+
+    def _is_live(self, node: NodeIdentity) -> bool:
+        member = self._term.membership.members[node.node_id]
+        is_live = member.identity is node and self._term.membership.is_live(member)
+        return is_live and node not in self._partitioned_servers
+
+    def _select_servers(self) -> dict[str, NodeIdentity]:
+        """Return servers that can hold the shards. A lasting lack of memory fails the job."""
+        membership, registry = self._term.membership, self._term.registry
+        shortage_time, self._shortage_time = min(self._shortage_time, membership.time), math.inf
+        if not (available := membership.list_available_nodes("server")):
+            raise UnavailableError("no server is available")
+        if not find_shard_shortage(self._problem, available.values()):
+            return available
+        # The job needs the memory of the suspended servers too.
+        live = {
+            member.identity.node_id: member.identity
+            for member in membership.list_members("server")
+            if membership.is_live(member)
+            and member.identity.node_id not in membership.drained_nodes
+        }
+        if not (shortage := find_shard_shortage(self._problem, live.values())):
+            return live
+        self._shortage_time = shortage_time
+        if membership.time > shortage_time + registry.get_memory_timeout("server", len(live)):
+            raise NotCertifiedError(shortage)
+        raise MemoryFullError(shortage)
+
+    def _place_shards(self) -> None:
+        available = self._select_servers()
+        capacities = {
+            key: compute_shard_capacity(self._problem, server) for key, server in available.items()
+        }
+        previous = self._servers
+        current: list[str | None] = [server.node_id for server in previous]
+        server_ids = place_shards(current or [None] * self._shard_count, available, capacities)
+        self._servers = [available[server_id] for server_id in server_ids]
+        self._partitioned_servers.difference_update(self._servers)
+        self._moved_indices.update(
+            index for index, server in enumerate(previous) if server is not self._servers[index]
+        )
+
+    def _suspend_slow_servers(self) -> None:
+        """Suspend each server whose shard was slow in the last two rounds."""
+        if not self._call_seconds.any():
+            return
+        # A server that has taken over a shard is slower for that reason alone. Suspending it would
+        # pass two shards on, and so forth.
+        seconds = self._call_seconds / [self._servers.count(server) for server in self._servers]
+        self._call_seconds[:] = 0
+        limit = max(
+            SLOW_SERVER_RATIO * statistics.median_low(seconds),
+            self._timing.get_deadline_seconds() / SLOW_SERVER_RATIO,
+        )
+        previous = self._slow_servers
+        self._slow_servers = [self._servers[index] for index in np.flatnonzero(seconds > limit)]
+        for server in self._slow_servers:
+            if server in previous:
+                self.suspend_server(server.address, f"its shard took more than {limit:.2f} s")

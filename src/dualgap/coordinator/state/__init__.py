@@ -1,0 +1,1 @@
+"""A leader's term, and the reads and commits of the root."""

@@ -1,0 +1,193 @@
+"""Finds the blobs that a root references, directly or through other records."""
+
+import logging
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
+from dualgap.protocol.records import BlockList, Dataset, JobArchive, Partition, Root
+from dualgap.runtime.concurrency import Steps, run_in_slices
+from dualgap.storage.blob_client import BlobClient, BlobRange
+from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.records import decode_record
+from dualgap.storage.weights import WeightIndex
+
+logger = logging.getLogger(__name__)
+
+
+class GroupReferences(msgspec.Struct, frozen=True, array_like=True):
+    worker_id: str
+    chain: tuple[BlobRange, ...]
+
+
+class ManifestReferences(msgspec.Struct, frozen=True):
+    """The fields that name blobs, which are the same in the manifests of every release."""
+
+    plan: Digest
+    groups: tuple[GroupReferences, ...]
+    shards: tuple[tuple[Digest, ...], ...]
+    round: int
+    base_shards: tuple[tuple[Digest, ...], ...] = ()
+    pending_block_ids: tuple[int, ...] | None = None
+    starting_weights: Digest | None = None
+
+
+class StartingPlan(Dataset, frozen=True):
+    """A job needs the rows and weights of its warm start's source only until its first version."""
+
+    retired_partitions: tuple[Partition, ...] = ()
+    starting_weights: Digest | None = None
+
+
+Record = Root | Dataset | BlockList | JobArchive | ManifestReferences | WeightIndex
+# Maps each referenced blob to its record type, or to None if it references no other blob.
+References = dict[Digest, type[Record] | None]
+RecordKey = tuple[Digest, type[Record]]
+# About the encoded size of a BlockReference.
+BYTES_PER_REFERENCE = 100
+
+
+def list_references(record: Record) -> References:
+    references: dict[Digest | None, type[Record] | None] = {}
+    match record:
+        case Root():
+            references = dict.fromkeys(record.datasets.values(), Dataset)
+            references[record.job_archive] = JobArchive
+            versions = [version for model in record.models.values() for version in model.versions]
+            for job in record.jobs:
+                references[job.history] = None
+                references[job.head if job.is_active else None] = ManifestReferences
+                references.update(dict.fromkeys(job.datasets.values(), Dataset))
+                versions += job.list_held_versions()
+            for version in versions:
+                references[version.weights] = WeightIndex
+                for manifest in (version.manifest, version.dual_manifest):
+                    references[manifest] = ManifestReferences
+        case WeightIndex():
+            references = dict.fromkeys(record.parts)
+        case StartingPlan():
+            partitions = record.partitions + record.retired_partitions
+            references = {partition.block_list: BlockList for partition in partitions}
+            references[record.starting_weights] = WeightIndex
+        case Dataset():
+            references = {partition.block_list: BlockList for partition in record.partitions}
+        case BlockList():
+            references = dict.fromkeys(block.location.blob for block in record.blocks)
+        case JobArchive():
+            references = dict.fromkeys(job.history for job in record.jobs)
+        case ManifestReferences():
+            references = dict.fromkeys(link.blob for group in record.groups for link in group.chain)
+            for parts in record.shards + record.base_shards:
+                references.update(dict.fromkeys(parts))
+            references[record.starting_weights] = WeightIndex
+            is_starting = record.round == 0 or record.pending_block_ids
+            # The plan of every release has the fields of a dataset.
+            references[record.plan] = StartingPlan if is_starting else Dataset
+    return {digest: kind for digest, kind in references.items() if digest}
+
+
+def _list_record_keys(level: Sequence[References]) -> list[RecordKey]:
+    items = (item for references in level for item in references.items())
+    return list(dict.fromkeys((digest, kind) for digest, kind in items if kind))
+
+
+def _remove_references(references: References, removed: Sequence[References]) -> None:
+    for other in removed:
+        for digest in references.keys() & other.keys():
+            del references[digest]
+
+
+class ReferenceGraph:
+    """Caches the references of each record.
+
+    A *level* holds the references of the records that have the same distance from a root.
+    """
+
+    def __init__(self, blobs: BlobClient) -> None:
+        self._blobs = blobs
+        # None marks a record whose last read failed.
+        self._cache: dict[RecordKey, References | None] = {}
+
+    async def find_referenced_blobs(self, root: Root) -> tuple[list[Digest], bool]:
+        """Return the blobs that readable records reference, and whether all records were read."""
+        unused_keys = set(self._cache)
+        level = [list_references(root)]
+        visited: dict[RecordKey, References | None] = {}
+        referenced: References = {}
+        while level:
+            for references in level:
+                referenced.update(references)
+            keys = [key for key in _list_record_keys(level) if key not in visited]
+            children = await self.read_references(keys)
+            visited.update(children)
+            level = list(filter(None, children.values()))
+        for key in unused_keys - visited.keys():
+            self._cache.pop(key, None)
+        return list(referenced), None not in visited.values()
+
+    async def find_new_blobs(
+        self, base: Root, root: Root, contents: Mapping[Digest, Buffer]
+    ) -> tuple[list[Digest], bool]:
+        """Like find_referenced_blobs, without those that base references at no greater distance.
+
+        That limit spares a round the reading of block lists. contents has records not yet stored.
+        """
+        base_levels, level = [[list_references(base)]], [list_references(root)]
+        new_blobs: References = {}
+        distance, is_complete = 0, True
+        while level:
+            added = {digest: kind for references in level for digest, kind in references.items()}
+            for index in range(distance + 1):
+                if added and index == len(base_levels):
+                    base_levels.append(await self._read_next_level(base_levels[-1]))
+                if added:
+                    _remove_references(added, base_levels[index])
+            new_blobs.update(added)
+            children = await self.read_references(_list_record_keys([added]), contents)
+            level = list(filter(None, children.values()))
+            distance, is_complete = distance + 1, is_complete and None not in children.values()
+        return [digest for digest in new_blobs if digest not in contents], is_complete
+
+    async def find_republished_blobs(self, base: Root, root: Root) -> list[Digest]:
+        """Return the weights that find_new_blobs omits, although a new version of root has them."""
+        weights = [
+            version.weights
+            for name, model in root.models.items()
+            for version in model.versions
+            if name not in base.models or version.version >= base.models[name].next_version
+        ]
+        known = list_references(base) if weights else {}
+        indexes = {digest: known[digest] for digest in weights if digest in known}
+        parts = await self._read_next_level([indexes])
+        return [digest for references in (indexes, *parts) for digest in references]
+
+    async def _read_next_level(self, level: Sequence[References]) -> list[References]:
+        """A record whose last read failed is skipped, or it would delay every commit."""
+        keys = [key for key in _list_record_keys(level) if self._cache.get(key, {}) is not None]
+        return list(filter(None, (await self.read_references(keys)).values()))
+
+    async def read_references(
+        self, keys: Sequence[RecordKey], known_contents: Mapping[Digest, Buffer] | None = None
+    ) -> dict[RecordKey, References | None]:
+        """Return the references of each record, or None if it is unreadable."""
+        children = {key: self._cache.get(key) for key in keys}
+        uncached = [key for key, references in children.items() if references is None]
+        contents: dict[Digest, Buffer | None] = dict(known_contents or {})
+        if digests := [digest for digest, _ in uncached if digest not in contents]:
+            results = await self._blobs.get_available_blobs(digests, RECORD_TIMEOUT)
+            contents.update(zip(digests, results, strict=True))
+
+        def decode_records() -> Steps[None]:
+            for digest, kind in uncached:
+                if (content := contents[digest]) is not None:
+                    references = list_references(decode_record(content, kind))
+                    self._cache[digest, kind] = children[digest, kind] = references
+                    yield len(content) // BYTES_PER_REFERENCE
+                else:
+                    self._cache.setdefault((digest, kind))
+
+        await run_in_slices(decode_records())
+        if unread := [digest for digest in digests if contents[digest] is None]:
+            logger.warning("record_unreadable digest=%s count=%d", unread[0], len(unread))
+        return children

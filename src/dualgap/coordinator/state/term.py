@@ -1,0 +1,130 @@
+"""The state that a leader's components share during one epoch."""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from dualgap.checkpoints.committed_state import read_plan_blocks
+from dualgap.coordinator.state.node_registry import NodeRegistry
+from dualgap.coordinator.state.reads import StateReader
+from dualgap.coordinator.state.root_writer import RootWriter
+from dualgap.errors import (
+    DualgapError,
+    InternalError,
+    LostRecordError,
+    MissingBlobError,
+    UnavailableError,
+)
+from dualgap.membership.heartbeats import MIN_HEARTBEAT_SECONDS, NodeIdentity
+from dualgap.membership.liveness import Membership
+from dualgap.node.context import NodeContext
+from dualgap.protocol import transitions
+from dualgap.protocol.records import Job, JobState, Partition
+from dualgap.runtime.tasks import TaskCache
+from dualgap.scheduling.history import WorkerHistory
+from dualgap.storage.blob_client import BlobClient
+from dualgap.training.block_table import BlockTable, create_block_table, join_block_tables
+from dualgap.training.manifest import Plan
+
+logger = logging.getLogger(__name__)
+# The interval at which the leader checks heartbeats and deadlines.
+TICK_SECONDS = 0.05
+# A server whose registration was lost in a rollback has this long to reach a new leader.
+SERVER_DISCOVERY_SECONDS = 30.0
+
+
+class BlockTableCache:
+    def __init__(self, blobs: BlobClient) -> None:
+        self._blobs = blobs
+        self._tables = TaskCache[object, BlockTable](3)
+        # The tables of the last plan's partitions, most of which a moved window has too.
+        self._partitions: dict[Partition, BlockTable] = {}
+
+    async def read_table(self, plan: Plan) -> BlockTable:
+        key = plan.partitions, plan.weight_scales, plan.problem.has_sampling_offsets
+        table = await self._tables.get_result(
+            (*key, plan.retired_partitions, plan.retired_weight_scales),
+            lambda: self._create_table(plan),
+        )
+        if plan.retired_partitions:  # The next warm start needs this one.
+            self._tables.put_result((*key, (), ()), table.get_current_table())
+        return table
+
+    async def _create_table(self, plan: Plan) -> BlockTable:
+        partitions, cached = plan.partitions + plan.retired_partitions, self._partitions
+        tables = {item: cached[item] for item in partitions if item in cached}
+        missing = tuple(item for item in partitions if item not in tables)
+        scales = (1.0,) * len(missing)
+        part = replace(plan.remove_retired_partitions(), partitions=missing, weight_scales=scales)
+        for partition, blocks in zip(
+            missing, await read_plan_blocks(self._blobs, part), strict=True
+        ):
+            tables[partition] = create_block_table(blocks)
+            await asyncio.sleep(0)
+        self._partitions, scales = tables, plan.weight_scales + plan.retired_weight_scales
+        return join_block_tables(
+            [tables[item] for item in partitions],
+            scales,
+            len(plan.partitions),
+            plan.problem.has_sampling_offsets,
+        )
+
+
+class Term:
+    def __init__(
+        self,
+        context: NodeContext,
+        blobs: BlobClient,
+        reader: StateReader,
+        writer: RootWriter,
+        registered_nodes: list[NodeIdentity],
+        block_tables: BlockTableCache,
+    ) -> None:
+        self.context = context
+        self.blobs = blobs
+        self.reader = reader
+        self.writer = writer
+        self.read_block_table = block_tables.read_table
+        self.membership = Membership()
+        self.worker_history = WorkerHistory()
+        self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
+        self.submission_times: dict[str, float] = {}
+        self._id_counter = 0
+
+    def create_id(self) -> tuple[int, int]:
+        """Return an id that is larger than every id of this and of earlier leaders."""
+        self._id_counter += 1
+        return self.writer.root.epoch, self._id_counter
+
+    async def confirm_leadership(self) -> None:
+        """Raise UnavailableError if another leader's term began before this call."""
+        await self.writer.confirm_root(await self.reader.read_root())
+
+    def get_tick_seconds(self) -> float:
+        """Return the interval of checks that visit every worker. It grows like the deadline."""
+        return TICK_SECONDS * (self.membership.get_heartbeat_seconds() / MIN_HEARTBEAT_SECONDS)
+
+    def is_error_transient(self, error: DualgapError) -> bool:
+        """A missing blob may be on a server that a new leader does not know yet."""
+        if isinstance(error, MissingBlobError):
+            return self.membership.time < SERVER_DISCOVERY_SECONDS
+        return isinstance(error, UnavailableError) and not isinstance(
+            error, InternalError | LostRecordError
+        )
+
+    def get_elapsed_seconds(self, job: Job) -> float:
+        """Return the time since submission, which is never less than the committed one.
+
+        Only the time before this term's first call for job is measured by the wall clock.
+        """
+        now = self.context.get_monotonic_time()
+        seconds = max(job.elapsed_seconds, self.context.get_wall_time() - job.submitted_at)
+        return now - self.submission_times.setdefault(job.options.job_id, now - seconds)
+
+    async def finish_job(self, job: Job, state: JobState, reason: str) -> None:
+        job_id, seconds = job.options.job_id, self.get_elapsed_seconds(job)
+        await self.writer.commit_change(
+            lambda root: transitions.finish_job(root, job_id, state, reason, seconds)
+        )
+        logger.info("job_finished job=%s state=%s reason=%r", job_id, state, reason)

@@ -1,1 +1,0 @@
-"""File readers, row blocks, model files and the synthetic click generator."""

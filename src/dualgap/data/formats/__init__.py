@@ -1,1 +1,0 @@
-"""One Source class per file format, and the code that they share."""

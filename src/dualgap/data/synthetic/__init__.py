@@ -1,1 +1,0 @@
-"""Synthetic click logs, in which every random number is a hash of its position."""

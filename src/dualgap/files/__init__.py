@@ -1,0 +1,1 @@
+"""Finds and opens input files, locally and in object stores."""

@@ -1,0 +1,235 @@
+"""Finds the data files under directories."""
+
+import contextlib
+import functools
+import lzma
+import re
+import zipfile
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from dualgap.errors import (
+    InvalidInputError,
+    InvalidRowError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from dualgap.files.locations import (
+    AnyLocation,
+    Location,
+    RemotePath,
+    format_location,
+    parse_location,
+    sort_naturally,
+)
+
+PathCheck = Callable[[Location], None]
+
+# Spark's rule, which skips _SUCCESS and .crc files but not the partition directory _slot=3, and
+# the markers that Hadoop's connectors put beside each directory of an object store.
+HIDDEN_NAME = re.compile(r"\..*|_[^=]*|.*\._COPYING_|.*_\$folder\$", re.DOTALL)
+MAX_WALK_COUNT = 5
+# Only the log in these directories tells which files and rows belong to a table.
+TABLE_LOGS = {
+    "_delta_log": "Delta Lake",
+    ".hoodie": "Apache Hudi",
+    "_spark_metadata": "Spark Structured Streaming",
+    "metadata": "Apache Iceberg",
+}
+# pyarrow reports the kind of an error only as text. curl's codes 60 and 77 are untrusted
+# certificates and unreadable authorities, which a retry does not repair.
+_OUTAGE_PATTERN = re.compile(
+    r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|SERVICE_UNAVAILABLE|INTERNAL_FAILURE"
+    r"|SLOW_DOWN|THROTTLING|REQUEST_TIMEOUT|UNKNOWN \(HTTP status (429|50[0234])\))"
+    r"|google::cloud::Status\((UNAVAILABLE|INTERNAL|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED):"
+    r"|Azure Error: \[\w*\] (408|429|50[0234]|Fail to get a new connection(?!.*\. .*SSL.* cert)"
+    r"|Error while (sending|reading|polling)|Timeout waiting|Connection (was )?closed)"
+)
+
+
+class FileState(NamedTuple):
+    """inode is 0 for an object."""
+
+    inode: int
+    byte_count: int
+
+    def is_successor_of(self, earlier: "FileState") -> bool:
+        """Whether this can be the same file, to which rows may have been appended."""
+        return self.inode == earlier.inode and self.byte_count >= earlier.byte_count
+
+
+def list_partition_files(
+    paths: Sequence[AnyLocation], keep_duplicates: bool = False
+) -> list[Location]:
+    """Expand directories recursively, in natural order. A file that is named twice counts once.
+
+    With keep_duplicates, the order is that of paths, and lexicographic within a directory.
+    """
+    files = [file for found in list_files(list(map(parse_location, paths))) for file in found]
+    return files if keep_duplicates else select_distinct_files(files)
+
+
+def list_files(
+    paths: Sequence[Location], allow_missing: bool = False, check_child: PathCheck = lambda _: None
+) -> list[dict[Location, FileState]]:
+    """Return the data files at or under each of paths.
+
+    A walk can miss a file that moves meanwhile, so the result is the first walk that finds all
+    files of the previous one. New files and appended rows cause no further walk.
+    With allow_missing, a path that is absent or has no data files is no error.
+    """
+    check_directory = functools.cache(_require_plain_directory)
+
+    def walk_path(path: Location) -> dict[Location, FileState]:
+        with translate_errors(path):
+            if allow_missing and not path.exists():
+                return {}
+            files = _find_files(path, check_child, check_directory)
+            return {file: _read_state(file) for file in files}
+
+    previous: dict[Location, FileState] | None = None
+    for _ in range(MAX_WALK_COUNT):
+        try:
+            listing = list(map(walk_path, paths))
+        except InvalidInputError as error:
+            if not isinstance(error.__cause__, FileNotFoundError):
+                raise
+            previous, failure = None, error
+            continue
+        states = {file: state for found in listing for file, state in found.items()}
+        moved_files = [
+            file
+            for file, earlier in (previous or {}).items()
+            if not (file in states and states[file].is_successor_of(earlier))
+        ]
+        if moved_files:
+            failure = _create_move_error(moved_files[0])
+        elif previous is not None:
+            break
+        previous = states
+    else:
+        raise failure
+    for path, found in zip(paths, listing, strict=True):
+        if not (found or allow_missing):
+            raise InvalidInputError(f"{path}: the directory contains no data files")
+    return listing
+
+
+def require_unmoved(path: Location, listed_state: FileState) -> None:
+    """Refuse a file that was rotated since list_files, whose rows now have an unlisted name."""
+    with translate_errors(path):
+        state = _read_state(parse_location(format_location(path)))  # Without the cached status.
+    if not state.is_successor_of(listed_state):
+        raise _create_move_error(path)
+
+
+def _read_state(path: Location) -> FileState:
+    status = path.stat()
+    return FileState(getattr(status, "st_ino", 0), status.st_size)
+
+
+def _create_move_error(path: Location) -> InvalidInputError:
+    return InvalidInputError(
+        f"{path} was moved, replaced or truncated while its directory was read, so its rows could "
+        "be omitted; repeat the command"
+    )
+
+
+def _find_files(
+    path: Location, check_child: PathCheck, check_directory: PathCheck
+) -> list[Location]:
+    """Return the data files at or under path. check_child may refuse a path before it is read."""
+    files = list(walk_files(path, check_directory, check_child))
+    for parent in path.resolve().parents:
+        try:
+            check_directory(parent)
+        except OSError as error:  # Access may be limited to path.
+            if _is_outage(parent, error):
+                raise
+    return files
+
+
+def select_distinct_files(files: Iterable[Location]) -> list[Location]:
+    """Return one path to each file, in natural order.
+
+    A path without links is preferred: a link such as `latest` later leads to another file.
+    """
+    distinct: dict[Location, Location] = {}
+    for path in files:
+        target = path.resolve()
+        if target not in distinct or _count_links(path) <= _count_links(distinct[target]):
+            distinct[target] = path
+    return sort_naturally(distinct.values(), str)
+
+
+def walk_files(
+    path: Location, check_directory: PathCheck, check_child: PathCheck = lambda _: None
+) -> Iterator[Location]:
+    is_file = path.is_file()
+    if is_file:
+        yield path
+    if path.is_dir() or (is_file and isinstance(path, RemotePath) and path.is_also_prefix()):
+        children: list[Location] = list(path.iterdir())
+        if any(child.name in TABLE_LOGS for child in children):
+            check_directory(path)
+        for child in sorted(children, key=lambda child: child.name):
+            if not HIDDEN_NAME.fullmatch(child.name):
+                check_child(child)
+                yield from walk_files(child, check_directory, check_child)
+    elif not is_file:
+        path.stat()  # Raises the cause if the path is missing or inaccessible.
+        raise InvalidInputError(f"{path.name} is not a regular file; save its content to one")
+
+
+def _count_links(path: Location) -> int:
+    return sum(map(Path.is_symlink, (path, *path.parents))) if isinstance(path, Path) else 0
+
+
+def _require_plain_directory(directory: Location) -> None:
+    for name, table_format in TABLE_LOGS.items():
+        log = directory / name
+        if log.is_dir() and (
+            name != "metadata" or any(".metadata.json" in file.name for file in log.iterdir())
+        ):
+            raise InvalidInputError(
+                f"{directory} is a table of {table_format}, whose files may hold deleted or "
+                f"uncommitted rows; its log {name!r} is not read, so export the table as Parquet"
+            )
+
+
+def _is_outage(path: Location, error: OSError) -> bool:
+    return not isinstance(path, Path) and bool(_OUTAGE_PATTERN.search(str(error)))
+
+
+@contextlib.contextmanager
+def translate_errors(path: Location) -> Iterator[None]:
+    """Raise InvalidInputError with path for every error of reading or decoding it.
+
+    An outage of an object store raises UnavailableError instead.
+    """
+    try:
+        yield
+    except (InvalidRowError, PermissionDeniedError):
+        raise
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+    except OSError as error:
+        raise (UnavailableError if _is_outage(path, error) else InvalidInputError)(
+            f"{error.filename or path}: cannot read: {error.strerror or error}"
+        ) from error
+    except (
+        ValueError,  # Includes pyarrow.ArrowInvalid.
+        NotImplementedError,
+        EOFError,
+        lzma.LZMAError,
+        zipfile.BadZipFile,
+        zlib.error,
+    ) as error:
+        raise InvalidInputError(f"{path}: cannot decode: {error}") from error
+    except Exception as error:
+        if type(error).__name__ != "ArrowException":  # pyarrow is slow to import.
+            raise
+        # GCS reports an untrusted certificate with this base class.
+        raise InvalidInputError(f"{path}: cannot read: {error}") from error

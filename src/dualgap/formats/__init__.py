@@ -1,0 +1,1 @@
+"""Reads files as rows: one Source class per file format."""

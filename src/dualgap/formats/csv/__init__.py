@@ -1,0 +1,1 @@
+"""CSV and TSV files: their layout, quoting and parsing."""

@@ -1,0 +1,548 @@
+"""Parquet files: sparse rows in list columns or a Spark ML vector, or columns to hash."""
+
+import contextlib
+import dataclasses
+import functools
+import itertools
+import os
+import re
+from abc import abstractmethod
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from dualgap.errors import InvalidInputError, InvalidRowError
+from dualgap.files.locations import RemotePath
+from dualgap.formats.parquet_file import RetryingParquetFile
+from dualgap.formats.source import (
+    HASHING_OPTIONS,
+    TEXT_TABLE_OPTIONS,
+    Batch,
+    Chunk,
+    Chunks,
+    IndexedSource,
+    ReadRequest,
+    Source,
+)
+from dualgap.formats.tables.arrow_types import (
+    LIST_TYPES,
+    create_empty_array,
+    flatten_structs,
+    get_list_lengths,
+    list_scalars,
+    normalize_name,
+    refuse_pandas_extension,
+)
+from dualgap.formats.tables.category_bytes import get_scalar_type
+from dualgap.formats.tables.cells import combine_chunks, convert_numbers, convert_required_numbers
+from dualgap.formats.tables.columns import (
+    TableSchema,
+    list_used_columns,
+    resolve_offset_column,
+    validate_column_count,
+)
+from dualgap.formats.tables.kinds import ColumnKind
+from dualgap.formats.tables.table_source import TableSource, encode_groups
+from dualgap.rows.normalization import find_row
+from dualgap.schema.column_types import nest_type
+from dualgap.schema.limits import MAX_FEATURE_COUNT
+from dualgap.schema.specification import (
+    DEFAULT_LABEL_COLUMN,
+    DEFAULT_VECTOR_COLUMN,
+    FIRST_TYPED_VERSION,
+    FeatureSpecification,
+    TargetColumns,
+)
+
+INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
+VECTOR_FIELDS = ["type", "size", "indices", "values"]
+COLUMN_COUNT_KEY = b"column_count"
+BATCH_VALUE_COUNT = 2**20
+MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
+READ_BUFFER_BYTE_COUNT = 2**20
+SIGNATURE = b"PAR1"
+# A file ends with its footer's Thrift stop byte, the footer's 4-byte length and SIGNATURE.
+TRAILER_BYTE_COUNT = 9
+# Each choice of label and weight columns costs one more hash of the file.
+MAX_ALTERNATIVE_COUNT = 64
+SAMPLE_ROW_COUNT = 1000
+
+
+def open_parquet_source(request: ReadRequest) -> Source:
+    with _open_file(request) as file:
+        metadata, schema = file.metadata, file.schema_arrow
+    types = dict(zip(map(normalize_name, schema.names), schema.types, strict=True))
+    ignored = set(map(normalize_name, request.options.ignore_columns))
+    if any(map(_is_vector, types.values())):
+        columns = TableSchema(list(map(normalize_name, schema.names)), (), True)
+        for reference in request.options.ignore_columns:
+            with contextlib.suppress(InvalidInputError):  # An absent column selects no vector.
+                ignored |= columns.find_columns([reference], "--ignore-columns")
+    vectors = [name for name in types if _is_vector(types[name]) and name not in ignored]
+    if (stored := request.known_specification.vector_column) and stored in vectors:
+        return SparseParquetSource(request, metadata, schema, stored)
+    if _is_list(types.get(INDEX_COLUMN)):
+        return SparseParquetSource(request, metadata, schema, None)
+    if not vectors or request.known_specification.hashing:
+        return TableParquetSource(request, metadata, schema)
+    if len(vectors) > 1 and DEFAULT_VECTOR_COLUMN not in vectors:
+        raise InvalidInputError(
+            f"none of the vector columns {vectors} is named {DEFAULT_VECTOR_COLUMN!r}; list all "
+            "but one in --ignore-columns"
+        )
+    vector_column = DEFAULT_VECTOR_COLUMN if DEFAULT_VECTOR_COLUMN in vectors else vectors[0]
+    return SparseParquetSource(request, metadata, schema, vector_column)
+
+
+@contextlib.contextmanager
+def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0) -> Iterator[Any]:
+    """A ParquetFile is not shared between threads. A buffer_size of 0 reads whole columns."""
+    path = request.path
+    is_remote = isinstance(path, RemotePath)
+    stream = path.open_seekable() if isinstance(path, RemotePath) else pa.OSFile(os.fsencode(path))
+    with stream:
+        yield RetryingParquetFile(
+            stream,
+            metadata=metadata,
+            buffer_size=buffer_size,
+            pre_buffer=is_remote and not buffer_size,
+            page_checksum_verification=True,
+            # Spark writes microseconds. Nanoseconds overflow for dates such as 9999-12-31.
+            coerce_int96_timestamp_unit="us" if request.hashing_version > 1 else None,
+        )
+
+
+class ParquetSource(Source):
+    _used_names: list[str]
+
+    def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
+        super().__init__(request)
+        request.refuse_options(TEXT_TABLE_OPTIONS, "Parquet files")
+        self._metadata = metadata
+        validate_column_count(len(arrow_schema))
+        self._names = list(map(normalize_name, arrow_schema.names))
+        self._fields = dict(zip(self._names, arrow_schema, strict=True))
+
+    def estimate_row_count(self) -> int:
+        """Some writers leave the count of the file 0."""
+        groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))
+        return int(self._metadata.num_rows or sum(group.num_rows for group in groups))
+
+    def read_chunks(self) -> Chunks:
+        metadata = self._metadata
+        names = [self._fields[name].name for name in self._used_names]
+        groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
+        _require_row_count(sum(group.num_rows for group in groups), self.estimate_row_count())
+        self._refuse_concatenation(groups)
+        for indices, value_count in _merge_row_groups(groups):
+            if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
+                yield self._create_chunk(functools.partial(self._read_groups, indices, names))
+                continue
+            # A large row group is decoded sequentially, which bounds memory.
+            group = groups[indices[0]]
+            batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // value_count
+            row_count = 0
+            with _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
+                for batch in file.iter_batches(batch_size, indices, names):
+                    row_count += batch.num_rows
+                    yield self._create_chunk(functools.partial(pa.table, batch))
+            _require_row_count(row_count, group.num_rows)
+
+    def _refuse_concatenation(self, groups: list[Any]) -> None:
+        """pyarrow applies the last file's footer to the first file's bytes.
+
+        If that succeeds, the first file ends after the start of the footer's last column chunk.
+        """
+        offset, metadata = 0, self._metadata
+        if indices := [index for index, group in enumerate(groups) if group.num_rows][-1:]:
+            with (
+                contextlib.suppress(OSError, pa.ArrowException),
+                _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file,
+            ):
+                # This raises for corrupt metadata, for which column() would abort the process.
+                if next(file.iter_batches(1, indices, file.schema_arrow.names[-1:], False), None):
+                    offset = groups[indices[0]].column(metadata.num_columns - 1).data_page_offset
+        with self.request.path.open("rb") as stream:
+            byte_count = stream.seek(0, os.SEEK_END)
+            for start in range(offset, byte_count, READ_BUFFER_BYTE_COUNT):
+                stream.seek(start)
+                window = stream.read(READ_BUFFER_BYTE_COUNT + TRAILER_BYTE_COUNT)
+                for match in re.finditer(SIGNATURE, window):
+                    end = start + match.end()
+                    trailer = window[max(0, match.end() - TRAILER_BYTE_COUNT) : match.end()]
+                    if end < byte_count and _has_footer(stream, end, trailer):
+                        raise InvalidInputError(
+                            f"content after a complete Parquet file starts at byte {end}; Parquet "
+                            "files cannot be concatenated, so pass the parts as separate files"
+                        )
+
+    def _scan_column(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
+        with _open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
+            for batch in file.iter_batches(batch_size, None, [self._fields[name].name], False):
+                yield batch[0]
+
+    def _read_groups(self, indices: list[int], names: list[str]) -> Any:
+        with _open_file(self.request, self._metadata) as file:
+            table = file.read_row_groups(indices, names, use_threads=False)
+        groups = map(self._metadata.row_group, indices)
+        _require_row_count(table.num_rows, sum(group.num_rows for group in groups))
+        return table
+
+    def _create_chunk(self, read_table: Callable[[], Any]) -> Chunk:
+        get_table = functools.cache(read_table)
+
+        def convert_rows(rows: slice) -> Batch:
+            table, fields = get_table()[rows], self._fields
+            return self.convert_columns(
+                {name: combine_chunks(table[fields[name].name]) for name in self._used_names}
+            )
+
+        return Chunk(convert_rows, lambda: range(get_table().num_rows + 1))
+
+    @abstractmethod
+    def convert_columns(self, columns: Mapping[str, Any]) -> Batch: ...
+
+
+def _has_footer(stream: Any, end: int, trailer: bytes) -> bool:
+    """Return whether a valid footer precedes the trailer that ends at the offset end."""
+    start = end - (TRAILER_BYTE_COUNT - 1) - int.from_bytes(trailer[1:5], "little")
+    if trailer[0] or start < len(SIGNATURE):
+        return False
+    stream.seek(start)
+    footer = stream.read(end - start)
+    try:
+        pq.read_metadata(pa.BufferReader(SIGNATURE + footer))
+    except (OSError, pa.ArrowException):
+        return False
+    return True
+
+
+class TableParquetSource(TableSource, ParquetSource):
+    """Its columns are the fields of the file's structs, and its other top-level columns."""
+
+    def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
+        super().__init__(request, metadata, arrow_schema)
+        known = request.known_specification
+        self._known_names = set(list_used_columns(known, True) if known.hashing else ())
+        columns = [
+            (name, parent, cells)
+            for parent, field in zip(self._names, arrow_schema, strict=True)
+            for name, cells in self._flatten_column(field, create_empty_array(field.type))
+        ]
+        validate_column_count(len(columns))
+        self._parents = {name: parent for name, parent, _ in columns}
+        self._empty_columns = {name: cells for name, _, cells in columns}
+        self._classify_numbers = functools.cache(self._scan_numbers)
+        names = [name for name, _, _ in columns]
+        self.resolve_columns(TableSchema(names, list(map(self._infer_kind, names)), True))
+        parents = (self._parents[name] for name in self.used_names if name in self._parents)
+        # One stored column gives the row count if all others come from the path.
+        self._used_names = list(dict.fromkeys(parents)) or self._names[:1]
+        for name in self._used_names if request.hashing_version >= FIRST_TYPED_VERSION else ():
+            refuse_pandas_extension(self._fields[name])
+        self.resolve_types()
+
+    def read_chunks(self) -> Chunks:
+        self.check_roles()
+        yield from super().read_chunks()
+
+    def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
+        fields = (self._flatten_column(self._fields[name], columns[name]) for name in columns)
+        return super().convert_columns(dict(itertools.chain.from_iterable(fields)))
+
+    def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:
+        types = {}
+        for name in names:
+            containers, scalars = list_scalars(self._empty_columns[name], name)
+            if pa.types.is_null(scalars.type):
+                continue
+            scalar_type = get_scalar_type(scalars.type)
+            if scalar_type is None:
+                raise InvalidInputError(
+                    f"column {name!r} has the unsupported type {scalars.type}; list it in "
+                    "--ignore-columns"
+                )
+            if scalar_type.startswith("float") and name not in stated:
+                if (content := self._classify_numbers(name)) == "none":
+                    continue
+                scalar_type = scalar_type if content == "fractions" else "integer"
+            types[name] = nest_type(containers, scalar_type)
+        return types
+
+    def sample_texts(self, name: str) -> list[str]:
+        if get_scalar_type(list_scalars(self._empty_columns[name], name)[1].type) != "string":
+            return []
+        for cells in self._scan_scalars(name, SAMPLE_ROW_COUNT):
+            contents = cells.drop_null().cast(pa.large_binary()).to_pylist()
+            return [content.decode(errors="replace") for content in contents]
+        return []
+
+    def _flatten_column(self, field: Any, cells: Any) -> Iterable[tuple[str, Any]]:
+        if self.request.hashing_version < FIRST_TYPED_VERSION:
+            return [(normalize_name(field.name), cells)]
+        return flatten_structs(field, cells, self._known_names)
+
+    def _scan_scalars(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
+        parent = self._parents[name]
+        for cells in self._scan_column(parent, batch_size):
+            columns = dict(self._flatten_column(self._fields[parent], cells))
+            yield list_scalars(columns[name], name)[1]
+
+    def _infer_kind(self, name: str) -> ColumnKind:
+        try:
+            containers, scalars = list_scalars(self._empty_columns[name], name)
+        except InvalidInputError:  # An unsupported column may be ignored.
+            return "other"
+        scalar_type, is_decimal = get_scalar_type(scalars.type), pa.types.is_decimal(scalars.type)
+        if scalar_type == "integer":
+            return "integer"
+        if not ((is_decimal or pa.types.is_floating(scalars.type)) and self.request.infers_roles):
+            return "other"
+        if name in self.request.options.fractional_columns or (containers and not is_decimal):
+            return "real"
+        if (content := self._classify_numbers(name)) == "fractions":
+            return "real"
+        # A flag of 0 and 1 is the same feature in either role.
+        return "integer" if is_decimal else "whole_float" if content == "whole" else "empty"
+
+    def _scan_numbers(self, name: str) -> Literal["none", "flags", "whole", "fractions"]:
+        """Classify the values of a column of floats or decimals."""
+        content: Literal["none", "flags", "whole"] = "none"
+        for cells in self._scan_scalars(name):
+            numbers = convert_numbers(cells, name)
+            if pa.types.is_decimal(cells.type):
+                if _has_decimal_fraction(cells):
+                    return "fractions"
+            elif (np.floor(numbers) < numbers).any():
+                return "fractions"
+            if ((numbers < 0) | (numbers > 1)).any():
+                content = "whole"
+            elif content == "none" and not np.isnan(numbers).all():
+                content = "flags"
+        return content
+
+
+def _has_decimal_fraction(cells: Any) -> bool:
+    """Compare exactly, because float64 drops the fraction of a large decimal."""
+    return any(cell != int(cell) for cell in cells.unique().drop_null().to_pylist())
+
+
+class SparseParquetSource(ParquetSource, IndexedSource):
+    """Reads vector_column, or else `indices` and `values`, without which every value is 1."""
+
+    def __init__(
+        self, request: ReadRequest, metadata: Any, arrow_schema: Any, vector_column: str | None
+    ) -> None:
+        super().__init__(request, metadata, arrow_schema)
+        self._vector_column = vector_column
+        column_count = int((arrow_schema.metadata or {}).get(COLUMN_COUNT_KEY, 0))
+        if vector_column is None:
+            description = f"Parquet files with a list column {INDEX_COLUMN}"
+            request.refuse_options((*HASHING_OPTIONS, "ignore_columns"), description)
+            if not pa.types.is_integer(self._fields[INDEX_COLUMN].type.value_type):
+                raise InvalidInputError(f"column {INDEX_COLUMN!r} is not a list of integers")
+            if VALUE_COLUMN in self._fields and not _is_list(self._fields[VALUE_COLUMN].type):
+                raise InvalidInputError(f"column {VALUE_COLUMN!r} is not a list of numbers")
+        else:
+            description = f"Parquet files with a vector column {vector_column}"
+            request.refuse_options((*HASHING_OPTIONS, "index_base"), description)
+            if metadata.num_rows:
+                column_count = self._read_vector_size(vector_column)
+            self.specification = FeatureSpecification(vector_column=vector_column)
+        self.feature_count = min(
+            max(0, column_count - self.specification.index_base), MAX_FEATURE_COUNT
+        )
+
+        schema = TableSchema(self._names, (), True)
+        offset_column = resolve_offset_column(schema, request)
+        references = {"--group-by": request.group_column}
+        if request.needs_labels:
+            defaults, options = self._get_default_targets(), request.options
+            references["--label-column"] = options.label_column or defaults.label_column
+            references["--weight-column"] = (
+                defaults.weight_column if options.weight_column is None else options.weight_column
+            )
+        names = {key: schema.find_column(name, key) for key, name in references.items() if name}
+        self._group_column = names.get("--group-by")
+        label_column, weight_column = names.get("--label-column"), names.get("--weight-column")
+        self._number_columns = label_column, weight_column, offset_column
+        targets = TargetColumns(label_column, weight_column) if label_column else msgspec.UNSET
+        self.specification = msgspec.structs.replace(
+            self.specification, offset_column=offset_column, target_columns=targets
+        )
+        self.row_parameters = {
+            key: name for key, name in names.items() if name != DEFAULT_LABEL_COLUMN
+        }
+        if vector_column and sum(map(_is_vector, arrow_schema.types)) > 1:
+            self.row_parameters["vector_column"] = vector_column
+        self.alternative_parameters = self._list_alternative_parameters()
+        entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
+        used = *entry_columns, *self._number_columns, self._group_column
+        self._used_names = [name for name in self._names if name in used]
+
+    def find_label_ranges(self) -> dict[str, tuple[float, float]]:
+        options, ranges = self.request.options, {}
+        stored = options.dataset_specification
+        if not stored or stored.target_columns or options.label_column:
+            return {}
+        for name, field in self._fields.items():
+            if name not in self._used_names and not pa.types.is_nested(field.type):
+                with contextlib.suppress(InvalidInputError):  # The column has no numbers.
+                    batches = (convert_numbers(cells, name) for cells in self._scan_column(name))
+                    present = filter(len, (batch[~np.isnan(batch)] for batch in batches))
+                    if extrema := [(batch.min(), batch.max()) for batch in present]:
+                        ranges[name] = float(np.min(extrema)), float(np.max(extrema))
+        return ranges
+
+    def find_vector_sizes(self) -> dict[str, int]:
+        options = self.request.options
+        stored = options.dataset_specification
+        if not (stored and self._vector_column) or stored.vector_column or options.ignore_columns:
+            return {}
+        return {
+            name: self._read_vector_size(name)
+            for name, field in self._fields.items()
+            if _is_vector(field.type) and name != self._vector_column
+        }
+
+    def _read_vector_size(self, name: str) -> int:
+        for cells in self._scan_column(name, 1):
+            vector = cells[0].as_py()
+            return (vector["size"] or len(vector["values"] or ())) if vector else 0
+        return 0
+
+    def _list_alternative_parameters(self) -> list[dict[str, str]]:
+        """List the choices that the dataset does not exclude, the most similar ones first."""
+        stored = self.request.options.dataset_specification
+        if not stored or (
+            stored.target_columns and (stored.vector_column or not self._vector_column)
+        ):
+            return []
+        label, weight, offset = self._number_columns
+        names = [
+            name
+            for name, field in self._fields.items()
+            if _is_numeric(field.type) and name != offset and not stored.target_columns
+        ]
+        pairs = dict.fromkeys([(label, weight), *itertools.permutations([None, *names], 2)])
+        choices = sorted(
+            (pair for pair in pairs if pair[0]),
+            key=lambda pair: (pair[0] != label) + (pair[1] != weight),
+        )
+        return [
+            {
+                option: name
+                for option, name in zip(("--label-column", "--weight-column"), pair, strict=True)
+                if name and name != DEFAULT_LABEL_COLUMN
+            }
+            for pair in choices[:MAX_ALTERNATIVE_COUNT]
+        ]
+
+    def _get_default_targets(self) -> TargetColumns:
+        """Return the stored columns that the file has. An import refuses an unintended change."""
+        stored = self.request.known_specification.target_columns
+        if not stored:
+            return TargetColumns(DEFAULT_LABEL_COLUMN, None)
+        labels = (
+            name for name in (stored.label_column, DEFAULT_LABEL_COLUMN) if name in self._fields
+        )
+        return TargetColumns(
+            next(labels, stored.label_column),
+            stored.weight_column if stored.weight_column in self._fields else None,
+        )
+
+    def convert_columns(self, columns: Mapping[str, Any]) -> Batch:
+        if self._vector_column is None:
+            index_lists, value_lists = columns[INDEX_COLUMN], columns.get(VALUE_COLUMN)
+        else:
+            index_lists, value_lists = _split_vectors(columns[self._vector_column])
+        lengths = get_list_lengths(index_lists)
+        offsets = np.append(0, np.cumsum(lengths))
+        indices = index_lists.flatten()
+        if indices.null_count:
+            entry = pc.index(indices.is_null(), True).as_py()
+            raise InvalidRowError("a feature index is null", find_row(offsets, entry))
+        if value_lists is not None:
+            is_different = get_list_lengths(value_lists) != lengths
+            if is_different.any():
+                raise InvalidRowError(
+                    f"{INDEX_COLUMN} and {VALUE_COLUMN} differ in length",
+                    int(is_different.argmax()),
+                )
+            values = _convert_values(value_lists.flatten(), offsets)
+        else:
+            values = np.ones(len(indices), np.float32)
+        labels, weights, base_margins = (
+            convert_required_numbers(columns[name], name) if name else None
+            for name in self._number_columns
+        )
+        batch = self.create_batch(
+            offsets, indices.to_numpy(), values, labels, weights, base_margins
+        )
+        return dataclasses.replace(
+            batch, groups=encode_groups(columns, self._group_column, weights)
+        )
+
+
+def _merge_row_groups(groups: list[Any]) -> Iterator[tuple[list[int], int]]:
+    """Yield consecutive indices and their value count. Small tasks would contend for the GIL."""
+    indices, total_count = list[int](), 0
+    for index, group in enumerate(groups):
+        # An estimate, because group.column() aborts the process if the metadata is corrupt.
+        value_count = max(group.num_rows * group.num_columns, group.total_byte_size // 2)
+        if indices and total_count + value_count > MAX_WHOLE_GROUP_VALUE_COUNT:
+            yield indices, total_count
+            indices, total_count = [], 0
+        indices.append(index)
+        total_count += value_count
+    if indices:
+        yield indices, total_count
+
+
+def _split_vectors(vectors: Any) -> tuple[Any, Any]:
+    """Return lists of indices and of values. A dense vector has type 1 and stores no indices."""
+    if vectors.null_count:
+        raise InvalidRowError("the vector is null", pc.index(vectors.is_null(), True).as_py())
+    kinds, _, indices, values = vectors.flatten()
+    is_dense = pc.equal(kinds, 1)
+    if is_dense.true_count:
+        lengths = get_list_lengths(values)
+        offsets = np.append(0, np.cumsum(lengths))
+        positions = np.arange(offsets[-1]) - offsets[:-1].repeat(lengths)
+        dense_indices = pa.LargeListArray.from_arrays(offsets, positions)
+        indices = pc.if_else(is_dense, dense_indices, indices.cast(dense_indices.type))
+    return indices, values
+
+
+def _convert_values(cells: Any, offsets: Any) -> Any:
+    if pa.types.is_float32(cells.type):
+        return cells.to_numpy(zero_copy_only=False)
+    try:
+        return convert_numbers(cells, VALUE_COLUMN)
+    except InvalidRowError as error:  # Its row_index counts entries.
+        raise InvalidRowError(str(error), find_row(offsets, error.row_index)) from None
+
+
+def _require_row_count(actual: int, expected: int) -> None:
+    """pyarrow returns fewer rows without an error for some kinds of corruption."""
+    if actual != expected:
+        raise InvalidInputError(f"the file is corrupt: found {actual} rows, expected {expected}")
+
+
+def _is_numeric(column_type: Any) -> bool:
+    predicates = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean
+    return any(has_type(column_type) for has_type in predicates)
+
+
+def _is_list(column_type: Any) -> bool:
+    return isinstance(column_type, LIST_TYPES)
+
+
+def _is_vector(column_type: Any) -> bool:
+    is_struct = pa.types.is_struct(column_type)
+    return bool(is_struct and [field.name for field in column_type] == VECTOR_FIELDS)

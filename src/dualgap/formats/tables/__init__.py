@@ -1,0 +1,1 @@
+"""Converts the columns of CSV, Parquet and in-memory tables to features."""

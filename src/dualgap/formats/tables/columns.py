@@ -1,0 +1,346 @@
+"""Decides the role of each column of a table from the options, the model and the defaults."""
+
+import functools
+import logging
+import re
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from dualgap.errors import InvalidInputError
+from dualgap.files.locations import find_partition_values
+from dualgap.formats.source import ReadRequest
+from dualgap.formats.tables.arrow_types import normalize_name
+from dualgap.formats.tables.kinds import ColumnKind, infer_text_kind
+from dualgap.formats.text import quote_text
+from dualgap.runtime.caching import cache_property
+from dualgap.schema.limits import MAX_COLUMN_COUNT
+from dualgap.schema.specification import (
+    DEFAULT_HASH_MODULUS,
+    DEFAULT_LABEL_COLUMN,
+    FIRST_TYPED_VERSION,
+    ColumnHashing,
+    FeatureSpecification,
+    ReadOptions,
+    StatedRoles,
+    merge_roles,
+)
+
+logger = logging.getLogger(__name__)
+
+# pandas and Dask write a row index under these names. Spreadsheets add unnamed empty columns.
+UNNAMED_COLUMN = re.compile(r"|unnamed: \d+|__index_level_\d+__|__null_dask_index__")
+MAX_LISTED_COLUMN_COUNT = 15
+ROLE_ADVICE = "list all quantities in --numeric-columns, or identifiers in --categorical-columns"
+
+
+@dataclass(frozen=True)
+class TableSchema:
+    """names are normalized. Without a header they are the positions "0", "1" and so on.
+
+    The last names are those of constants: the columns of Hive partition directories.
+    """
+
+    names: Sequence[str]
+    kinds: Sequence[ColumnKind]
+    has_header: bool
+    constants: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def positional_column_count(self) -> int | None:
+        return None if self.has_header else len(self.names) - len(self.constants)
+
+    def add_partition_columns(self, request: ReadRequest) -> "TableSchema":
+        has_types = request.hashing_version >= FIRST_TYPED_VERSION
+        values = {
+            normalize_name(key): text if has_types else strip_leading_zeros(text)
+            for key, text in find_partition_values(request.path).items()
+        }
+        constants = {name: text for name, text in values.items() if name not in self.names}
+        kinds = [*self.kinds, *(infer_text_kind([text]) for text in constants.values())]
+        return TableSchema([*self.names, *constants], kinds, self.has_header, constants)
+
+    @cache_property
+    def positions(self) -> dict[str, int]:
+        """Maps each name, and each position that is not also a name, to a position."""
+        by_position = {str(position): position for position in range(len(self.names))}
+        return by_position | {name: position for position, name in enumerate(self.names)}
+
+    def find_column(self, reference: str, purpose: str) -> str:
+        position = self.positions.get(normalize_name(reference))
+        if position is None:
+            raise InvalidInputError(
+                f"no column {quote_text(reference)} for {purpose}; the columns are "
+                f"{_list_names(self.names)}"
+            )
+        return self.names[position]
+
+    def find_columns(self, references: Iterable[str], purpose: str) -> set[str]:
+        """Return the names of columns given as names, positions, ranges FIRST-LAST or structs."""
+        names: set[str] = set()
+        for reference in references:
+            first, _, last = map(normalize_name, reference.partition("-"))
+            start, end = self.positions.get(first, -1), self.positions.get(last, -1)
+            if first and 0 <= start <= end and normalize_name(reference) not in self.positions:
+                names.update(self.names[start : end + 1])
+            elif fields := self._list_struct_fields(normalize_name(reference)):
+                names.update(fields)
+            else:
+                names.add(self.find_column(reference, purpose))
+        return names
+
+    def _list_struct_fields(self, parent: str) -> list[str]:
+        names = () if parent in self.positions else self.names
+        return [name for name in names if name.startswith(f"{parent}.")]
+
+
+def get_hashing(specification: FeatureSpecification) -> ColumnHashing:
+    if specification.hashing is None:
+        raise InvalidInputError("the model was trained on feature indices, not on a table")
+    return specification.hashing
+
+
+def strip_leading_zeros(text: str) -> str:
+    """Spark and pandas read the directory hour=03 as the integer 3."""
+    return str(int(text)) if text.isascii() and text.isdigit() else text
+
+
+def validate_column_count(column_count: int) -> None:
+    if column_count > MAX_COLUMN_COUNT:
+        raise InvalidInputError(f"{column_count} columns exceed the limit of {MAX_COLUMN_COUNT}")
+
+
+def resolve_offset_column(schema: TableSchema, request: ReadRequest) -> str | msgspec.UnsetType:
+    reference = request.options.offset_column or request.known_specification.offset_column
+    return schema.find_column(reference, "--offset-column") if reference else msgspec.UNSET
+
+
+def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureSpecification:
+    request.refuse_options(("index_base",), "tables, whose columns are hashed")
+    model_hashing = request.model_hashing
+    if request.model_specification and not model_hashing:
+        raise InvalidInputError(
+            "the feature specification differs from that of the model: found a table of columns, "
+            "expected feature indices"
+        )
+    if model_hashing:
+        _require_same_layout(schema, model_hashing, request.options)
+        if model_hashing.weight_column not in schema.names:
+            model_hashing = msgspec.structs.replace(model_hashing, weight_column=None)
+    defaults = model_hashing or _infer_hashing(schema, request)
+    offset_column = resolve_offset_column(schema, request)
+    hashing = _apply_options(schema, request.options, defaults, offset_column or None)
+    if request.options.dataset_specification and hashing.weight_column != defaults.weight_column:
+        raise InvalidInputError(
+            f"--weight-column is {hashing.weight_column!r}, but the dataset's feature "
+            f"specification has {defaults.weight_column!r}"
+        )
+
+    counts = Counter(schema.names)
+    roles = merge_roles(request.stored_roles, _find_stated_roles(schema, request.options, hashing))
+    specification = FeatureSpecification(0, hashing, offset_column, stated_roles=roles)
+    used_columns = list_used_columns(specification, request.needs_labels)
+    if names := [name for name in used_columns if not counts[name]]:
+        is_unexpected = schema.has_header and hashing.positional_column_count
+        raise InvalidInputError(
+            "these columns are in the feature specification but not in the file: "
+            + _list_names(names)
+            + ("; the file has a header, and the training files had none" if is_unexpected else "")
+        )
+    if names := [name for name in used_columns if counts[name] > 1]:
+        raise InvalidInputError(
+            f"these columns occur more than once, ignoring case: {_list_names(names)}"
+        )
+    if not (hashing.numeric_columns or hashing.categorical_columns or hashing.crosses):
+        raise InvalidInputError("the table has no feature columns; check --delimiter")
+    return specification
+
+
+def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadRequest) -> list[str]:
+    """Refuse ambiguous columns. Return those that are categorical only for want of a fraction.
+
+    This follows resolve_specification, because another file of the import may decide a role.
+    """
+    if hashing.numeric_transform == "log" and not hashing.numeric_columns:
+        raise InvalidInputError("--numeric-transform log needs --numeric-columns")
+    if names := [name for name in list_crossed_columns(hashing) if name in hashing.numeric_columns]:
+        raise InvalidInputError(
+            f"--cross needs categorical columns, but these are numeric: {_list_names(names)}"
+        )
+    stated = _find_categorical_columns(schema, request.options)
+    kinds = dict(zip(schema.names, schema.kinds, strict=True))
+    inferred = [name for name in hashing.categorical_columns if name not in stated]
+    dates = [name for name in inferred if kinds[name] == "local_date"]
+    accepted_dates = {*schema.constants, *request.stored_roles.local_date_columns}
+    if hashing.version > 1 and (names := [name for name in dates if name not in accepted_dates]):
+        raise InvalidInputError(
+            "these columns have dates in a local format, which would be other features than the "
+            f"same dates in ISO 8601: {_list_names(names)}; write them like 2024-01-31, or list "
+            "the columns in --categorical-columns to hash their text"
+        )
+    if not request.infers_roles:
+        return []
+    decided = {*list_crossed_columns(hashing), *request.stored_roles.categorical_columns}
+    inferred = [name for name in inferred if name not in decided]
+    # A dataset of an older hashing version may have its role from a file of this kind.
+    accepts_mixed = request.options.dataset_specification is not None and hashing.version < 3
+    if not accepts_mixed and (names := [name for name in inferred if kinds[name] == "mixed"]):
+        raise InvalidInputError(
+            "these columns have fractions, but mostly text that is not a number: "
+            f"{_list_names(names)}; leave the cells of missing quantities empty, or list the "
+            "columns in --categorical-columns"
+        )
+    if not request.options.dataset_specification:
+        if names := [name for name in inferred if kinds[name] == "whole_float"]:
+            raise InvalidInputError(
+                "these columns have a floating-point type but only whole numbers, as pandas stores "
+                f"identifiers with a missing value: {_list_names(names)}; {ROLE_ADVICE}"
+            )
+        if names := [name for name in inferred if kinds[name] == "integer"]:
+            _log_integer_columns(_list_names(names))
+    return [name for name in inferred if kinds[name] in ("integer", "empty")]
+
+
+def list_crossed_columns(hashing: ColumnHashing) -> list[str]:
+    return sorted({name for cross in hashing.crosses for name in cross})
+
+
+def list_used_columns(specification: FeatureSpecification, needs_labels: bool) -> list[str]:
+    hashing = specification.hashing
+    assert hashing
+    targets = (hashing.label_column, hashing.weight_column) if needs_labels else ()
+    features = *hashing.numeric_columns, *hashing.categorical_columns
+    names = *targets, specification.offset_column or None, *features, *list_crossed_columns(hashing)
+    return [name for name in dict.fromkeys(names) if name is not None]
+
+
+def _find_categorical_columns(schema: TableSchema, options: ReadOptions) -> set[str]:
+    """An ignored column may have a stated type, for its crosses."""
+    strings = schema.find_columns(options.string_columns, "--string-columns")
+    strings -= schema.find_columns(options.ignore_columns, "--ignore-columns")
+    return strings | schema.find_columns(options.categorical_columns, "--categorical-columns")
+
+
+def _find_stated_roles(
+    schema: TableSchema, options: ReadOptions, hashing: ColumnHashing
+) -> StatedRoles:
+    ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
+    listed = _find_categorical_columns(schema, options)
+    dates = (name for name in listed if schema.kinds[schema.positions[name]] == "local_date")
+    categorical = hashing.categorical_columns if options.numeric_columns else tuple(listed)
+    return StatedRoles(tuple(ignored), categorical, tuple(dates))
+
+
+def _require_same_layout(
+    schema: TableSchema, model_hashing: ColumnHashing, options: ReadOptions
+) -> None:
+    """Positions identify the same columns only in files with the same number of columns."""
+    count, expected_count = schema.positional_column_count, model_hashing.positional_column_count
+    if count and expected_count and count != expected_count:
+        remedy = "For a file without its label column, use predict --no-label"
+        if count > expected_count:
+            remedy = "If a cell was split at a character that it contains, state --delimiter"
+            if options.is_label_absent:
+                remedy += ". If the file has its label column, omit --no-label"
+        elif model_hashing.weight_column:
+            remedy = (
+                "Without a header, an absent column cannot be identified, so keep the weight "
+                "column, with any weights. An absent label column must be declared; see --help"
+            )
+        raise InvalidInputError(
+            f"found {count} columns including the label; the model's feature specification has "
+            f"{expected_count}. {remedy}"
+        )
+
+
+def _infer_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
+    """A dataset's specification is extended by the file's columns, so that a difference shows."""
+    options = request.options
+    stored = request.known_specification.hashing
+    if reference := options.label_column or (stored and stored.label_column):
+        label_column = schema.find_column(reference, "--label-column")
+    elif schema.has_header or DEFAULT_LABEL_COLUMN in schema.constants:
+        label_column = schema.find_column(DEFAULT_LABEL_COLUMN, "the label (set --label-column)")
+    else:
+        label_column = schema.names[0]
+    base = stored or ColumnHashing(
+        "murmur3_x86_32", 0, DEFAULT_HASH_MODULUS, label_column, None, (), (), "identity"
+    )
+    ignored = {*list_crossed_columns(base), *request.stored_roles.ignored_columns}
+    if stored or request.hashing_version == 1:
+        ignored.update(schema.constants)
+    kinds = {
+        name: kind
+        for name, kind in zip(schema.names, schema.kinds, strict=True)
+        if not UNNAMED_COLUMN.fullmatch(name)
+        and (name not in ignored or name in base.categorical_columns)
+    }
+    numeric = {
+        name for name in kinds if kinds[name] == "real" or name in options.fractional_columns
+    }.difference(request.stored_roles.categorical_columns)
+    return msgspec.structs.replace(
+        base,
+        label_column=label_column,
+        numeric_columns=(*base.numeric_columns, *numeric),
+        categorical_columns=(*base.categorical_columns, *kinds),
+        positional_column_count=schema.positional_column_count,
+        version=request.hashing_version,
+    )
+
+
+def _apply_options(
+    schema: TableSchema, options: ReadOptions, defaults: ColumnHashing, offset_column: str | None
+) -> ColumnHashing:
+    label_column, weight_column = defaults.label_column, defaults.weight_column
+    if options.label_column:
+        label_column = schema.find_column(options.label_column, "--label-column")
+    if (reference := options.weight_column) is not None:
+        weight_column = schema.find_column(reference, "--weight-column") if reference else None
+    targets = label_column, weight_column, offset_column
+    numeric = schema.find_columns(options.numeric_columns, "--numeric-columns")
+    categorical = _find_categorical_columns(schema, options)
+    ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
+    crosses = {tuple(sorted(schema.find_columns(cross, "--cross"))) for cross in options.crosses}
+    version = options.hashing_version or defaults.version
+    if any(len(cross) < 2 or version == 1 for cross in crosses):
+        raise InvalidInputError("--cross needs two or more columns, and hashing version 2 or later")
+    if options.string_columns and version < FIRST_TYPED_VERSION:
+        raise InvalidInputError(f"--string-columns does not apply to hashing version {version}")
+    role_counts = Counter([*targets, *numeric, *categorical, *ignored])
+    role_counts.update(name for cross in crosses for name in cross if name in targets)
+    if conflicts := sorted(name for name, count in role_counts.items() if name and count > 1):
+        raise InvalidInputError(
+            "a column can be only one of label, weight, offset, numeric, categorical and ignored: "
+            f"{_list_names(conflicts)}"
+        )
+    features = {*defaults.numeric_columns, *defaults.categorical_columns, *numeric, *categorical}
+    features -= {*targets, *ignored}
+    numeric = numeric or (features.intersection(defaults.numeric_columns) - categorical)
+    return msgspec.structs.replace(
+        defaults,
+        function="xxh64" if version >= FIRST_TYPED_VERSION else "murmur3_x86_32",
+        modulus=options.feature_count or defaults.modulus,
+        label_column=label_column,
+        weight_column=weight_column,
+        numeric_columns=tuple(sorted(numeric)),
+        categorical_columns=tuple(sorted(features - numeric)),
+        numeric_transform=options.numeric_transform or defaults.numeric_transform,
+        version=version,
+        crosses=tuple(sorted(crosses)) or defaults.crosses,
+    )
+
+
+@functools.lru_cache(maxsize=16)  # Logs once for all partitions that have the same columns.
+def _log_integer_columns(names: str) -> None:
+    logger.warning(
+        "integer columns are read as categories; list quantities in --numeric-columns columns=%s",
+        names,
+    )
+
+
+def _list_names(names: Sequence[str]) -> str:
+    listed = ", ".join(map(quote_text, names[:MAX_LISTED_COLUMN_COUNT]))
+    omitted_count = len(names) - MAX_LISTED_COLUMN_COUNT
+    return f"{listed} and {omitted_count} more" if omitted_count > 0 else listed

@@ -1,0 +1,166 @@
+"""What CSV and Parquet tables share once their cells are Arrow arrays."""
+
+from abc import abstractmethod
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from dualgap.errors import InvalidInputError
+from dualgap.formats.source import Batch, Source
+from dualgap.formats.tables.arrow_types import decode_cells
+from dualgap.formats.tables.category_bytes import encode_cells
+from dualgap.formats.tables.cells import convert_required_numbers
+from dualgap.formats.tables.columns import (
+    TableSchema,
+    check_roles,
+    list_crossed_columns,
+    list_used_columns,
+    resolve_specification,
+    strip_leading_zeros,
+)
+from dualgap.formats.tables.hashing import hash_columns
+from dualgap.formats.tables.kinds import is_fractional
+from dualgap.formats.text import quote_text
+from dualgap.migrations.hashing.categories import format_category
+from dualgap.migrations.hashing.cells import encode_texts
+from dualgap.schema.column_types import (
+    MISSING_NUMBERS,
+    NULL_TEXT,
+    choose_text_type,
+    is_hashed_as_string,
+    list_text_types,
+    nest_type,
+    split_type,
+)
+from dualgap.schema.specification import FIRST_TYPED_VERSION, sort_column_types
+
+
+class TableSource(Source):
+    def resolve_columns(self, stored_schema: TableSchema) -> None:
+        request = self.request
+        self._schema = schema = stored_schema.add_partition_columns(request)
+        self.specification = resolve_specification(schema, request)
+        assert self.specification.hashing
+        self.hashing = self.specification.hashing
+        self.feature_count = self.hashing.modulus
+        self.used_names = list_used_columns(self.specification, request.needs_labels)
+        self._group_column = None
+        if request.group_column is not None:
+            self._group_column = schema.find_column(request.group_column, "--group-by")
+            self.used_names = list(dict.fromkeys([*self.used_names, self._group_column]))
+        self.row_parameters = {
+            name: text for name, text in schema.constants.items() if name in self.used_names
+        }
+
+    def resolve_types(self) -> None:
+        """Add the stored types to the specification, and infer those that an import lacks."""
+        if self.hashing.version < FIRST_TYPED_VERSION:
+            return
+        request, hashing, constants = self.request, self.hashing, self._schema.constants
+        known = dict(request.options.inferred_types or ())
+        known |= request.known_specification.get_column_types()
+        strings = self._schema.find_columns(request.options.string_columns, "--string-columns")
+        stated = dict.fromkeys(strings, "string") | dict.fromkeys(hashing.numeric_columns, "number")
+        names = {*hashing.numeric_columns, *hashing.categorical_columns}
+        names.update(list_crossed_columns(hashing))
+        types = {name: known[name] for name in names if name in known}
+        if not request.model_specification and request.options.inferred_types is None:
+            unknown = sorted(names - types.keys())
+            types |= self.infer_types([name for name in unknown if name not in constants], stated)
+            types |= {
+                name: choose_text_type(list_text_types([strip_leading_zeros(constants[name])]))
+                for name in unknown
+                if constants.get(name, "") not in ("", NULL_TEXT)
+            }
+        for name in types.keys() & stated.keys():
+            types[name] = nest_type(split_type(types[name])[0], stated[name])
+        self.specification = msgspec.structs.replace(
+            self.specification, column_types=sort_column_types(types)
+        )
+
+    @abstractmethod
+    def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:
+        """Return the type of each named column that has a value. stated has some scalar types."""
+
+    @abstractmethod
+    def sample_texts(self, name: str) -> Sequence[str]:
+        """Return the first cells of a column if they are text."""
+
+    def _refuse_conflicting_texts(self) -> None:
+        stored_types = self.request.known_specification.get_column_types()
+        for name, column_type in self.specification.get_column_types().items():
+            is_parsed = column_type not in ("string", "number") and "<" not in column_type
+            if not (is_parsed and name in stored_types):
+                continue
+            sample = () if name in self._schema.constants else self.sample_texts(name)
+            texts = {text for text in sample if text.strip().lower() not in MISSING_NUMBERS}
+            if len(texts) > 1 and all(is_hashed_as_string(text, column_type) for text in texts):
+                raise InvalidInputError(
+                    f"column {quote_text(name)} has text such as {quote_text(min(texts))}, but "
+                    f"its stored type is {column_type}; to hash it as text, import into a new "
+                    "dataset with --string-columns"
+                )
+
+    def check_roles(self) -> list[str]:
+        self._refuse_conflicting_texts()
+        return check_roles(self._schema, self.hashing, self.request)
+
+    def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
+        row_count = len(next(iter(columns.values())))
+        constants = {name: pa.repeat(text, row_count) for name, text in self.row_parameters.items()}
+        columns = {**columns, **constants}
+        self.validate_columns(columns)
+        labels, weights = np.zeros(row_count), None
+        if self.request.needs_labels:
+            name = self.hashing.label_column
+            labels = convert_required_numbers(columns[name], name, has_decimal_comma)
+            if self.hashing.weight_column is not None:
+                name = self.hashing.weight_column
+                weights = convert_required_numbers(columns[name], name, has_decimal_comma)
+        class_labels = self.request.class_labels
+        rows = hash_columns(
+            columns, self.specification, labels, weights, class_labels, has_decimal_comma
+        )
+        group_type = self.specification.get_column_types().get(self._group_column or "")
+        groups = encode_groups(columns, self._group_column, weights, group_type)
+        return Batch(rows, 0, row_count, groups)
+
+
+def encode_groups(
+    columns: Mapping[str, Any],
+    name: str | None,
+    weights: NDArray[np.float64] | None,
+    column_type: str | None = None,
+) -> Any:
+    """Return Batch.groups, which like Batch.rows omits the rows of weight 0.
+
+    Strings and text with a fraction, such as the version 17.10, are groups as they are. In other
+    text, the spellings of one value are one group.
+    """
+    if name is None:
+        return None
+    cells = decode_cells(columns[name], name)
+    if pa.types.is_nested(cells.type):
+        raise InvalidInputError(f"--group-by needs one value per row, but {name!r} is {cells.type}")
+    if column_type != "integer" and cells.type in (pa.string(), pa.large_string()):
+        column_type = "string"
+    if column_type in ("string", "integer"):
+        encoded = encode_cells(cells, name, column_type).fill_null(b"").dictionary_encode()
+        texts, positions = encoded.dictionary.cast(pa.binary()), encoded.indices.to_numpy()
+        texts = pc.if_else(pc.equal(texts, NULL_TEXT.encode()), b"", texts).view(pa.string())
+    else:
+        distinct, positions = encode_texts(cells, name, version=2)
+        is_text = cells.type == pa.binary()
+        names = (
+            text if is_text and is_fractional(text) else format_category(text, version=2)
+            for text in distinct.to_pylist()
+        )
+        texts = pa.array(names, pa.string())
+    return pa.DictionaryArray.from_arrays(
+        positions if weights is None else positions[weights > 0], texts
+    )

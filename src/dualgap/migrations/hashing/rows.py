@@ -1,0 +1,38 @@
+"""Hashes the text keys of one raw row."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from mmh3 import mmh3_32_uintdigest
+
+from dualgap.migrations.hashing.categories import CROSS_SEPARATOR, format_category
+from dualgap.migrations.hashing.cells import format_cell
+from dualgap.migrations.hashing.legacy_keys import validate_spellings
+from dualgap.model.model_file import Model
+
+BOOLEAN_LENGTH = len("false")
+
+
+def hash_legacy_categories(
+    row: Mapping[Any, Any], columns: Sequence[tuple[str, Any]], model: Model
+) -> list[int]:
+    """Return the hashes of the categories and crosses. columns has names and their keys in row."""
+    hashing = model.metadata.specification.hashing
+    assert hashing
+    version, seed = hashing.version, hashing.seed
+    column_keys = {}
+    for name, key in columns:
+        text = row[key]
+        # Most cells are identifiers, which need no conversion unless they could spell a boolean.
+        is_identifier = type(text) is str and text.isascii() and text.isalnum()
+        if not (is_identifier and len(text) > BOOLEAN_LENGTH):
+            is_typed = not isinstance(text, str)
+            text = format_category(format_cell(text, name, version), version)
+            if version == 1 or (version == 2 and is_typed and ("." in text or ":" in text)):
+                validate_spellings([text], name, model, is_typed)
+        column_keys[name] = text and f"{name}={text}"
+    keys = list(filter(None, map(column_keys.__getitem__, hashing.categorical_columns)))
+    for cross in hashing.crosses:
+        if all(parts := [column_keys[name] for name in cross]):
+            keys.append(CROSS_SEPARATOR.join(parts))
+    return [mmh3_32_uintdigest(key.encode(), seed) for key in keys]

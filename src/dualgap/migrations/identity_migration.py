@@ -1,0 +1,95 @@
+"""Stores the row identities of the partitions that releases before 0.4.0 imported."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
+
+from msgspec.structs import replace
+
+from dualgap.coordinator.state.term import Term
+from dualgap.errors import LostRecordError, MissingBlobError, NotFoundError, UnavailableError
+from dualgap.migrations.row_identities import READ_TIMEOUT, compute_row_identity
+from dualgap.protocol.api import MAX_WAIT_SECONDS
+from dualgap.protocol.records import Dataset, Partition
+from dualgap.rows.row_identity import RowIdentity
+from dualgap.runtime.concurrency import map_concurrently, start_shared_task
+from dualgap.storage.digests import Digest
+
+logger = logging.getLogger(__name__)
+# A new leader repeats the work since the last commit.
+ROWS_PER_COMMIT = 10**8
+
+
+class IdentityMigration:
+    def __init__(
+        self,
+        term: Term,
+        run_exclusively: Callable[[Callable[[], Awaitable[None]]], Awaitable[None]],
+    ) -> None:
+        self._term, self._run_exclusively = term, run_exclusively
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+
+    async def hash_partitions(self, names: Iterable[str]) -> bool:
+        """Serve HashOldPartitions. A partition with a lost blob stays without an identity."""
+        tasks = []
+        for name in names:
+            if name not in self._tasks or self._tasks[name].done():
+                self._tasks[name] = start_shared_task(self._hash_dataset(name))
+            tasks.append(self._tasks[name])
+        if tasks:
+            await asyncio.wait(tasks, timeout=MAX_WAIT_SECONDS)
+        self._tasks = {name: task for name, task in self._tasks.items() if not task.done()}
+        return all(task.done() and task.result() is None for task in tasks)
+
+    async def _hash_dataset(self, name: str) -> None:
+        if not (dataset := await self._find_dataset(name)):
+            return
+        identities: dict[Digest, RowIdentity] = {}
+        row_count = 0
+
+        async def commit_identities() -> None:
+            nonlocal row_count
+            row_count = 0
+            await self._run_exclusively(partial(self._store_identities, name, identities))
+
+        async def hash_partition(partition: Partition) -> None:
+            nonlocal row_count
+            try:
+                identities[partition.block_list] = await compute_row_identity(
+                    self._term.blobs, dataset.specification, partition
+                )
+            except MissingBlobError as error:
+                if self._term.is_error_transient(error):
+                    raise UnavailableError(str(error)) from error
+            if (row_count := row_count + partition.summary.row_count) >= ROWS_PER_COMMIT:
+                await commit_identities()
+
+        pending = [
+            part for part in dataset.partitions if part.summary.row_count and not part.row_identity
+        ]
+        await map_concurrently(hash_partition, pending, self._term.context.thread_count)
+        if identities:
+            await commit_identities()
+
+    async def _store_identities(self, name: str, identities: dict[Digest, RowIdentity]) -> None:
+        if not (dataset := await self._find_dataset(name)):
+            return
+        partitions = tuple(
+            replace(part, row_identity=part.row_identity or identities.get(part.block_list))
+            for part in dataset.partitions
+        )
+        writer, record = self._term.writer, replace(dataset, partitions=partitions)
+        with writer.hold_write_sequence() as write_sequence:
+            digest = await self._term.blobs.put_record(record, write_sequence, READ_TIMEOUT)
+            await writer.commit_change(
+                lambda root: replace(root, datasets=root.datasets | {name: digest}), write_sequence
+            )
+        logger.info("partitions_hashed dataset=%s count=%d", name, len(identities))
+
+    async def _find_dataset(self, name: str) -> Dataset | None:
+        """The request that needs an absent or lost dataset reports it."""
+        try:
+            return await self._term.reader.read_dataset(self._term.writer.root, name)
+        except (NotFoundError, LostRecordError):
+            return None

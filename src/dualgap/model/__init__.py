@@ -1,0 +1,1 @@
+"""A model's objective, file and evaluation metrics."""

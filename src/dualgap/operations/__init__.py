@@ -1,0 +1,1 @@
+"""Imports, evaluations and audits that a caller divides among the workers."""

@@ -1,0 +1,104 @@
+"""Runs the operations of operations/worker_operations.py on workers."""
+
+import asyncio
+import secrets
+from collections import deque
+from collections.abc import Sequence
+
+from dualgap.errors import DualgapError, UnavailableError
+from dualgap.membership.heartbeats import NodeIdentity
+from dualgap.operations.worker_operations import POLL_SECONDS
+from dualgap.protocol.api import NodeStatus
+from dualgap.runtime.concurrency import get_loop_time
+from dualgap.runtime.retries import is_retryable, retry_unavailable
+from dualgap.runtime.tasks import CompletionQueue, TaskSet
+from dualgap.storage.digests import compute_digest
+from dualgap.transport.calls import Network, Reply, Request
+
+Worker = NodeStatus | NodeIdentity
+CALL_TIMEOUT = POLL_SECONDS + 3.0
+MIN_HEDGE_DELAY = 1.0
+HEDGE_CHECK_INTERVAL = 0.1
+
+
+def create_operation_id() -> str:
+    return secrets.token_hex(16)
+
+
+async def run_operation(
+    network: Network,
+    workers: Sequence[Worker],
+    request: Request[Reply | None],
+    retry_timeout: float,
+) -> Reply:
+    """Run request on the first of workers that is available, retrying if none is."""
+
+    async def try_workers() -> Reply | None:
+        for _ in range(len(candidates) - 1):
+            try:
+                return await call_worker(candidates[0])
+            except UnavailableError:
+                candidates.append(candidates.pop(0))
+        return await call_worker(candidates[0])
+
+    async def call_worker(worker: Worker) -> Reply | None:
+        try:
+            return await network.call(worker.address, request, CALL_TIMEOUT)
+        except DualgapError as error:
+            raise type(error)(f"{worker.node_id}: {error}") from error
+
+    candidates = list(workers)
+    while (reply := await retry_unavailable(try_workers, retry_timeout)) is None:
+        continue
+    return reply
+
+
+async def run_hedged_operations(
+    network: Network,
+    workers: Sequence[Worker],
+    requests: Sequence[Request[Reply | None]],
+    hedge_delay: float,
+    retry_timeout: float,
+) -> list[Reply]:
+    """Run each of requests on any worker, with one at a time on each.
+
+    A worker may be paused, or wait for servers that only it cannot reach. So idle workers triple
+    the copies of a request after each hedge_delay, or twice the longest time of a finished one.
+    """
+    # Neighbours in the list, such as the workers of one rack, often fail together.
+    idle = deque(sorted(workers, key=lambda worker: compute_digest(worker.node_id.encode())))
+    hedge_delay = max(hedge_delay, MIN_HEDGE_DELAY)
+    # The worker and start time of the running copies of each unfinished request.
+    copies: dict[int, dict[asyncio.Task[Reply], tuple[Worker, float]]] = {
+        index: {} for index in range(len(requests))
+    }
+    indices: dict[asyncio.Task[Reply], int] = {}
+    replies: dict[int, Reply] = {}
+
+    def start_copies(index: int) -> None:
+        now, running = get_loop_time(), copies[index]
+        if all(now - start_time > hedge_delay for _, start_time in running.values()):
+            for _ in range(min(len(idle), max(1, 2 * len(running)))):
+                worker = idle.popleft()
+                operation = run_operation(network, [worker], requests[index], retry_timeout)
+                task = calls.start_task(operation)
+                running[task], indices[task] = (worker, now), index
+
+    with TaskSet() as tasks:
+        calls: CompletionQueue[Reply] = CompletionQueue(tasks)
+        while copies:
+            for index in sorted(copies, key=lambda index: len(copies[index])):
+                start_copies(index)
+            task = await calls.poll_task(HEDGE_CHECK_INTERVAL)
+            if task is None or (index := indices.pop(task)) in replies:
+                continue
+            worker, start_time = copies[index].pop(task)
+            if is_retryable(task.exception()) and (idle or any(copies.values())):
+                continue
+            replies[index] = task.result()
+            hedge_delay = max(hedge_delay, 2 * (get_loop_time() - start_time))
+            idle.appendleft(worker)
+            for other_task, (other_worker, _) in copies.pop(index).items():
+                other_task.cancel()
+                idle.append(other_worker)
+    return [replies[index] for index in range(len(requests))]

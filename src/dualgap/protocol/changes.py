@@ -1,0 +1,56 @@
+"""Sends a change under optimistic concurrency control, for clients and for the HTTP API."""
+
+import asyncio
+import random
+import secrets
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from dualgap.errors import ForgottenRequestError, StaleRequestError, UnavailableError
+from dualgap.protocol.api import Change
+from dualgap.runtime.concurrency import get_loop_time
+from dualgap.transport.calls import Reply
+
+# Each conflict means that another change has committed, so the cluster is available.
+MAX_CONFLICT_COUNT = 200
+# Only one of the overlapping attempts commits, and they slow each other. The backoff is therefore
+# a multiple of an attempt's duration, which adapts it to the number of competitors.
+BACKOFF_FACTOR_PER_CONFLICT, MAX_BACKOFF_SECONDS = 3, 15.0
+
+
+def identify_change(
+    change: Change[Reply], response_count: int, command_id: str = ""
+) -> Change[Reply]:
+    return replace(
+        change,
+        request_id=secrets.token_hex(8),
+        min_response_index=response_count,
+        command_id=command_id,
+    )
+
+
+async def commit_planned_change(
+    count_responses: Callable[[], Awaitable[int]],
+    plan_change: Callable[[], Awaitable[Change[Reply]]],
+    send_change: Callable[[Change[Reply]], Awaitable[Reply]],
+) -> Reply:
+    """Commit a result of plan_change, at most once, in the state that plan_change has read.
+
+    plan_change is called again after a conflict.
+    """
+    command_id = secrets.token_hex(8)
+    for conflict_count in range(MAX_CONFLICT_COUNT):
+        start_time = get_loop_time()
+        try:
+            response_count = await count_responses()
+            change = await plan_change()
+            return await send_change(identify_change(change, response_count, command_id))
+        except ForgottenRequestError as error:
+            raise UnavailableError(str(error)) from error
+        except StaleRequestError:
+            pass
+        factor = conflict_count * BACKOFF_FACTOR_PER_CONFLICT
+        max_seconds = min(factor * (get_loop_time() - start_time), MAX_BACKOFF_SECONDS)
+        await asyncio.sleep(random.SystemRandom().uniform(0, max_seconds))
+    raise UnavailableError(f"the request conflicted with {MAX_CONFLICT_COUNT} concurrent changes")

@@ -1,0 +1,1 @@
+"""Sparse rows in memory, their summaries, and their stored form as blocks."""

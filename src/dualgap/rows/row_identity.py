@@ -1,0 +1,173 @@
+"""Identifies a sequence of rows by its content, in about 600 bytes.
+
+A row's hash is a sum over its fields that differ from their defaults. It depends on no encoding or
+entry order, and a new field does not change the hashes of the rows that lack it.
+
+A digest is a polynomial of row hashes, and decides whether rows are equal or a prefix. A run is a
+maximal sequence of equal rows, and an anchor is the hash of a window of consecutive runs. Every
+sequence keeps the anchors of its windows of the lowest ranks, so shared rows give shared anchors.
+journal/row-identity.md has the measurements behind the constants.
+"""
+
+from dataclasses import dataclass
+from types import ModuleType
+from typing import Any
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from dualgap.rows.sparse_rows import Rows
+from dualgap.runtime.fork_locks import delay_forks_during_first_call
+from dualgap.schema.specification import FeatureSpecification
+
+Hashes = NDArray[np.uint64]
+
+DIGEST_MODULUS, DIGEST_BASE = 2**61 - 1, 0x9E3779B1  # A prime, and a primitive root of it.
+ANCHOR_COUNT = 64
+# With the incomplete run at each of its ends, a window needs 32 runs.
+WINDOW_RUN_COUNT = 30
+# Unrelated logs can have a start or a window of fewer distinct rows in common.
+MIN_DISTINCT_COUNT = 8
+# The last bits of the logarithms of hashing version 1 differ by CPU.
+ROUNDED_LOGARITHM_BIT_COUNT = 20
+
+
+class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """feature_digest omits the order, labels, weights and offsets of the rows.
+
+    column_digest hashes the names of the label and weight columns. head_digests hash the first
+    MIN_DISTINCT_COUNT distinct rows and the first window, as far as they exist. anchors has
+    little-endian 64-bit integers.
+    """
+
+    digest: int
+    digest_without_last_row: int
+    feature_digest: int
+    column_digest: int
+    first_row_hash: int
+    head_digests: tuple[int, ...]
+    anchors: bytes
+
+
+@dataclass(frozen=True, eq=False)
+class RowSketch:
+    """What the identity needs of a non-empty part of a sequence. merge_sketches joins two parts.
+
+    first_distinct has a row hash and its first index in each row, and head_runs and tail_runs a
+    row hash, a feature hash and a length. samples has the rank, the first anchor and the count of
+    each sampled window. A rank hashes only the features of a window. end_anchors are those of the
+    first and the last window that has one. A window of too few distinct runs has the anchor 0.
+    """
+
+    row_count: int
+    digest: int
+    digest_without_last_row: int
+    feature_digest: int
+    first_distinct: Hashes
+    head_runs: Hashes
+    tail_runs: Hashes
+    samples: Hashes
+    end_anchors: Hashes
+
+    def create_identity(self, specification: FeatureSpecification) -> RowIdentity:
+        """Rows that mostly repeat a cycle of features get no anchors: other logs have them too."""
+        anchors = np.trim_zeros(np.union1d(self.samples[:, 1], self.end_anchors))
+        is_cyclic = 2 * np.count_nonzero(self.samples[:, 2] > 1) > len(self.samples)
+        head_digests = self.end_anchors[:1].tolist()
+        if len(self.first_distinct) == MIN_DISTINCT_COUNT:
+            head_digests.insert(0, xxhash.xxh3_64_intdigest(_encode_hashes(self.first_distinct)))
+        columns = specification.hashing or specification.target_columns
+        names = [columns.label_column, columns.weight_column] if columns else []
+        return RowIdentity(
+            self.digest,
+            self.digest_without_last_row,
+            self.feature_digest,
+            xxhash.xxh32_intdigest(msgspec.json.encode(names)),
+            int(self.first_distinct[0, 0]),
+            tuple(head_digests),
+            b"" if is_cyclic else _encode_hashes(anchors),
+        )
+
+
+@delay_forks_during_first_call
+def _import_kernels() -> ModuleType:
+    from dualgap.rows import identity_kernels  # It imports Numba.
+
+    return identity_kernels
+
+
+def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSketch, Hashes]:
+    """Return the sketch of non-empty rows, and the digest of the first n of them at index n."""
+    kernels, hashing = _import_kernels(), specification.hashing
+    depends_on_cpu = hashing and (hashing.version, hashing.numeric_transform) == (1, "log")
+    base_margins = np.empty(0) if rows.base_margins is None else rows.base_margins
+    arrays: list[NDArray[Any]] = [rows.binary_offsets, rows.binary_indices, rows.valued_offsets]
+    arrays += rows.valued_indices, rows.values.view(np.uint64)
+    arrays += rows.labels, rows.weights, base_margins
+    row_hashes, feature_hashes = kernels.hash_rows(
+        *map(_view_read_only, arrays), ROUNDED_LOGARITHM_BIT_COUNT if depends_on_cpu else 0
+    )
+    digests = kernels.accumulate_digests(row_hashes)
+    first_indices = kernels.find_first_distinct(row_hashes)
+    runs = kernels.list_runs(row_hashes, feature_hashes)
+    sketch = RowSketch(
+        rows.row_count,
+        int(digests[-1]),
+        int(digests[-2]),
+        int(feature_hashes.sum()),
+        np.column_stack([row_hashes[first_indices], first_indices.astype(np.uint64)]),
+        runs[: WINDOW_RUN_COUNT + 1].copy(),
+        runs[-WINDOW_RUN_COUNT - 1 :].copy(),
+        *kernels.sample_windows(runs),
+    )
+    return sketch, digests
+
+
+def merge_digests(digest: int, next_digest: int, next_row_count: int) -> int:
+    """Return the digest of two consecutive sequences of rows."""
+    shift = pow(DIGEST_BASE, next_row_count, DIGEST_MODULUS)
+    return (digest * shift + next_digest) % DIGEST_MODULUS
+
+
+def merge_sketches(first: RowSketch, second: RowSketch) -> RowSketch:
+    """Return exactly the sketch of the rows of first, followed by those of second."""
+    kernels = _import_kernels()
+    shifted = second.first_distinct + np.array([0, first.row_count], np.uint64)
+    distinct = np.concatenate([first.first_distinct, shifted])
+    samples, end_anchors = kernels.sample_windows(_join_runs(first.tail_runs, second.head_runs))
+    samples = np.concatenate([first.samples, samples, second.samples])
+    _, first_indices, groups = np.unique(samples[:, 0], return_index=True, return_inverse=True)
+    merged_samples = samples[first_indices]
+    merged_samples[:, 2] = np.bincount(groups, samples[:, 2].astype(float))
+    end_anchors = np.concatenate([first.end_anchors, end_anchors, second.end_anchors])
+    return RowSketch(
+        first.row_count + second.row_count,
+        merge_digests(first.digest, second.digest, second.row_count),
+        merge_digests(first.digest, second.digest_without_last_row, second.row_count - 1),
+        (first.feature_digest + second.feature_digest) % 2**64,
+        distinct[kernels.find_first_distinct(distinct[:, 0].copy())],
+        _join_runs(first.head_runs, second.head_runs)[: WINDOW_RUN_COUNT + 1],
+        _join_runs(first.tail_runs, second.tail_runs)[-WINDOW_RUN_COUNT - 1 :],
+        merged_samples[:ANCHOR_COUNT],
+        np.concatenate([end_anchors[:1], end_anchors[-1:]]),
+    )
+
+
+def _join_runs(first: Hashes, second: Hashes) -> Hashes:
+    is_continued = int(first[-1, 0] == second[0, 0])
+    runs = np.concatenate([first, second[is_continued:]])
+    runs[len(first) - 1, 2] += second[:is_continued, 2].sum()
+    return runs
+
+
+def _encode_hashes(hashes: Hashes) -> bytes:
+    return hashes.astype("<u8").tobytes()
+
+
+def _view_read_only(array: NDArray[Any]) -> NDArray[Any]:
+    """Numba compiles a kernel for each combination of writable and read-only arguments."""
+    view = array.view()
+    view.flags.writeable = False
+    return view

@@ -1,0 +1,159 @@
+"""Labelled sparse rows in memory."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.runtime.kernels import compile_lazy_kernel
+
+
+@dataclass(frozen=True, eq=False)
+class Rows:
+    """A matrix as the sum of two CSR matrices: entries equal to 1, and all other nonzeros.
+
+    Offsets have row_count + 1 elements and start at 0. Indices are 0-based and ascend within a
+    row of each part, and a row has each index at most once across both parts. Values and labels
+    are finite. Weights are finite and positive. Arrays are contiguous and may be read-only.
+
+    base_margins, which users call offsets, are finite terms of the margins. None means all 0.
+    """
+
+    binary_offsets: NDArray[np.int64]
+    binary_indices: NDArray[np.int32]
+    valued_offsets: NDArray[np.int64]
+    valued_indices: NDArray[np.int32]
+    values: NDArray[np.float64]
+    labels: NDArray[np.float64]
+    weights: NDArray[np.float64]
+    base_margins: NDArray[np.float64] | None = None
+
+    @property
+    def row_count(self) -> int:
+        return len(self.labels)
+
+    @property
+    def nonzero_count(self) -> int:
+        return len(self.binary_indices) + len(self.valued_indices)
+
+    def find_max_index(self) -> int:
+        """Return the largest feature index, or -1 if there is no entry."""
+        return int(max(self.binary_indices.max(initial=-1), self.valued_indices.max(initial=-1)))
+
+    def find_column_maxima(self, min_value: float) -> list[tuple[int, float]]:
+        """Return (feature, largest absolute value) where that is at least min_value > 1."""
+        entries = np.flatnonzero(abs(self.values) >= min_value)
+        features, ranks = np.unique(self.valued_indices[entries], return_inverse=True)
+        maxima = np.zeros(len(features))
+        np.maximum.at(maxima, ranks, abs(self.values[entries]))
+        return list(zip(features.tolist(), maxima.tolist(), strict=True))
+
+
+def concatenate_rows(parts: Sequence[Rows]) -> Rows:
+    """Return the rows of all parts in order. A single part is returned without a copy."""
+    if len(parts) == 1:
+        return parts[0]
+    return collect_rows(
+        parts,
+        row_count=sum(part.row_count for part in parts),
+        binary_capacity=sum(len(part.binary_indices) for part in parts),
+        valued_capacity=sum(len(part.valued_indices) for part in parts),
+    )
+
+
+def collect_rows(
+    parts: Iterable[Rows], row_count: int, binary_capacity: int, valued_capacity: int
+) -> Rows:
+    """Concatenate a stream of exactly row_count rows, holding one part at a time.
+
+    The capacities are upper bounds on the entry counts. Unused capacity is never written, so it
+    occupies no physical memory.
+    """
+    binary_offsets = np.zeros(row_count + 1, np.int64)
+    valued_offsets = np.zeros(row_count + 1, np.int64)
+    binary_indices = np.empty(binary_capacity, np.int32)
+    valued_indices = np.empty(valued_capacity, np.int32)
+    values = np.empty(valued_capacity)
+    labels, weights = np.empty(row_count), np.empty(row_count)
+    base_margins, stop = None, 0
+    for part in parts:
+        start, stop = stop, stop + part.row_count
+        binary_offsets[start : stop + 1] = part.binary_offsets + binary_offsets[start]
+        valued_offsets[start : stop + 1] = part.valued_offsets + valued_offsets[start]
+        binary_indices[binary_offsets[start] : binary_offsets[stop]] = part.binary_indices
+        valued_indices[valued_offsets[start] : valued_offsets[stop]] = part.valued_indices
+        values[valued_offsets[start] : valued_offsets[stop]] = part.values
+        labels[start:stop] = part.labels
+        weights[start:stop] = part.weights
+        if part.base_margins is not None:
+            base_margins = np.zeros(row_count) if base_margins is None else base_margins
+            base_margins[start:stop] = part.base_margins
+    assert stop == row_count
+    return Rows(
+        binary_offsets,
+        binary_indices[: binary_offsets[-1]],
+        valued_offsets,
+        valued_indices[: valued_offsets[-1]],
+        values[: valued_offsets[-1]],
+        labels,
+        weights,
+        base_margins,
+    )
+
+
+def slice_rows(rows: Rows, start: int, stop: int) -> Rows:
+    """Return rows[start:stop]. Every array but the offsets is a view."""
+    stop = min(stop, rows.row_count)
+    start = min(start, stop)
+    binary_offsets = rows.binary_offsets[start : stop + 1]
+    valued_offsets = rows.valued_offsets[start : stop + 1]
+    return Rows(
+        binary_offsets - binary_offsets[0],
+        rows.binary_indices[binary_offsets[0] : binary_offsets[-1]],
+        valued_offsets - valued_offsets[0],
+        rows.valued_indices[valued_offsets[0] : valued_offsets[-1]],
+        rows.values[valued_offsets[0] : valued_offsets[-1]],
+        rows.labels[start:stop],
+        rows.weights[start:stop],
+        None if rows.base_margins is None else rows.base_margins[start:stop],
+    )
+
+
+def compute_margins(
+    rows: Rows, weights: NDArray[np.float64], intercept: float
+) -> NDArray[np.float64]:
+    """Return x_i.weights + intercept + base margin. An index >= len(weights) has weight 0."""
+    margins = _compute_margins(
+        rows.binary_offsets,
+        rows.binary_indices,
+        rows.valued_offsets,
+        rows.valued_indices,
+        rows.values,
+        weights,
+        float(intercept),
+    )
+    return margins if rows.base_margins is None else margins + rows.base_margins
+
+
+@compile_lazy_kernel
+def _compute_margins(
+    binary_offsets: NDArray[np.int64],
+    binary_indices: NDArray[np.int32],
+    valued_offsets: NDArray[np.int64],
+    valued_indices: NDArray[np.int32],
+    values: NDArray[np.float64],
+    weights: NDArray[np.float64],
+    intercept: float,
+) -> NDArray[np.float64]:
+    margins = np.empty(len(binary_offsets) - 1)
+    for row in range(len(margins)):
+        margin = intercept
+        for entry in range(binary_offsets[row], binary_offsets[row + 1]):
+            if binary_indices[entry] < len(weights):
+                margin += weights[binary_indices[entry]]
+        for entry in range(valued_offsets[row], valued_offsets[row + 1]):
+            if valued_indices[entry] < len(weights):
+                margin += weights[valued_indices[entry]] * values[entry]
+        margins[row] = margin
+    return margins

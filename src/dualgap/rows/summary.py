@@ -1,0 +1,272 @@
+"""Totals over a set of rows, small enough to pass through a coordinator."""
+
+import math
+import sys
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import chain
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.rows.offset_statistics import (
+    OffsetBin,
+    Residuals,
+    create_offset_bins,
+    merge_residuals,
+    summarize_residuals,
+)
+
+if TYPE_CHECKING:  # Messages contain summaries, and importing them must not import Numba.
+    from dualgap.rows.sparse_rows import Rows
+
+MAX_LABEL_COUNT = 3
+MAX_LISTED_COLUMN_COUNT, MAX_LARGE_COLUMN_COUNT = 256, 512
+MIN_LARGE_VALUE = 64.0
+_SAMPLE_ROW_COUNT = 64
+_MIN_VALUED_DENSITY, _MIN_BINARY_DENSITY = 0.1, 0.95
+
+
+class DenseColumn(NamedTuple):
+    """Estimates for a feature's entries, from a sample and without row weights."""
+
+    feature: int
+    entry_count: float
+    mean: float
+    deviation: float
+
+
+class RowSummary(msgspec.Struct, frozen=True):
+    """label_weights lists (label, sum of row weights), ascending, for at most 3 distinct labels.
+
+    feature_count is the largest index plus 1. With more than 3 distinct labels, the smallest 3 are
+    listed. Without rows, every total is 0. The sums of labels and base margins are weighted, and
+    base_margin_product_sum is that of base margin * (base margin - 2 * label).
+
+    dense_columns lists, ascending, the features that have a value other than 1 in a tenth of the
+    rows, or a 1 in nearly all. They come from a sample, and only affect the number of rounds.
+    large_columns lists (feature, largest absolute value), ascending, wherever that value exceeds
+    max_unlisted_value.
+
+    Read residuals and offset_bins through their getters: rows without base margins have no bins,
+    and the summaries of releases before 0.3.0 have neither.
+    """
+
+    row_count: int
+    nonzero_count: int
+    feature_count: int
+    weight_sum: float
+    max_weight: float
+    max_absolute_value: float
+    label_sum: float
+    label_square_sum: float
+    min_label: float
+    max_label: float
+    label_weights: tuple[tuple[float, float], ...]
+    dense_columns: tuple[DenseColumn, ...] = ()
+    large_columns: tuple[tuple[int, float], ...] = ()
+    max_unlisted_value: float = sys.float_info.max
+    base_margin_sum: float = 0.0
+    base_margin_product_sum: float = 0.0
+    max_base_margin: float = 0.0
+    residuals: Residuals | None = None
+    offset_bins: tuple[OffsetBin, ...] = ()
+
+
+_WEIGHTED_FIELDS = (
+    "weight_sum",
+    "label_sum",
+    "label_square_sum",
+    "base_margin_sum",
+    "base_margin_product_sum",
+)
+
+
+def get_residuals(summary: RowSummary) -> Residuals:
+    """Derived residuals have an outer range, and a variance of at least its rounding error."""
+    if summary.residuals is not None:
+        return summary.residuals
+    mean = (summary.label_sum - summary.base_margin_sum) / summary.weight_sum
+    squares, products = summary.label_square_sum, summary.base_margin_product_sum
+    return Residuals(
+        mean,
+        max(
+            (squares + products) / summary.weight_sum - mean * mean,
+            1e-15 * (squares + abs(products)) / summary.weight_sum,
+        ),
+        summary.min_label - summary.max_base_margin,
+        summary.max_label + summary.max_base_margin,
+    )
+
+
+def get_offset_bins(summary: RowSummary) -> tuple[OffsetBin, ...]:
+    if not summary.max_base_margin and len(summary.label_weights) == 2:
+        return tuple(OffsetBin(0.0, *item) for item in summary.label_weights)
+    weight = summary.weight_sum
+    total = OffsetBin(summary.base_margin_sum / weight, summary.label_sum / weight, weight)
+    return summary.offset_bins or (total,)
+
+
+def summarize_rows(rows: "Rows") -> RowSummary:
+    if rows.row_count == 0:
+        return merge_summaries([])
+    label_weights: list[tuple[float, float]] = []
+    labels, weights = rows.labels, rows.weights
+    while len(labels) and len(label_weights) < MAX_LABEL_COUNT:
+        label = float(labels.min())
+        is_larger = labels > label
+        label_weights.append((label, float(weights[~is_larger].sum())))
+        labels, weights = labels[is_larger], weights[is_larger]
+    weighted_labels = rows.weights * rows.labels
+    max_value = float(abs(rows.values).max(initial=len(rows.binary_indices) > 0))
+    large_columns, max_unlisted_value = _select_large_columns(
+        rows.find_column_maxima(MIN_LARGE_VALUE) if max_value > MIN_LARGE_VALUE else (),
+        MIN_LARGE_VALUE,
+    )
+    margins = np.zeros(1) if rows.base_margins is None else rows.base_margins
+    return RowSummary(
+        row_count=rows.row_count,
+        nonzero_count=rows.nonzero_count,
+        feature_count=rows.find_max_index() + 1,
+        weight_sum=float(rows.weights.sum()),
+        max_weight=float(rows.weights.max()),
+        max_absolute_value=max_value,
+        label_sum=float(weighted_labels.sum()),
+        label_square_sum=float((weighted_labels * rows.labels).sum()),
+        min_label=label_weights[0][0],
+        max_label=float(rows.labels.max()),
+        label_weights=tuple(label_weights),
+        dense_columns=_sample_dense_columns(rows),
+        large_columns=large_columns,
+        max_unlisted_value=max_unlisted_value,
+        base_margin_sum=float((rows.weights * margins).sum()),
+        base_margin_product_sum=float((rows.weights * margins * (margins - 2 * rows.labels)).sum()),
+        max_base_margin=float(abs(margins).max()),
+        residuals=summarize_residuals(rows.labels - margins, rows.weights),
+        offset_bins=create_offset_bins(margins, rows.labels, rows.weights) if margins.any() else (),
+    )
+
+
+def scale_summary(summary: RowSummary, factor: float) -> RowSummary:
+    """Return the summary of the rows with their weights multiplied by factor."""
+    if factor == 1:
+        return summary
+    return msgspec.structs.replace(
+        summary,
+        max_weight=factor * summary.max_weight,
+        label_weights=tuple((label, factor * weight) for label, weight in summary.label_weights),
+        offset_bins=tuple(
+            OffsetBin(item.offset, item.label, factor * item.weight) for item in summary.offset_bins
+        ),
+        **{name: factor * getattr(summary, name) for name in _WEIGHTED_FIELDS},
+    )
+
+
+def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
+    """Return the summary of the union. Sums are correctly rounded, so the order has no effect."""
+    parts = [summary for summary in summaries if summary.row_count]
+    unlisted_values = (min(part.max_unlisted_value, part.max_absolute_value) for part in parts)
+    large_columns, max_unlisted_value = _select_large_columns(
+        (column for part in parts for column in part.large_columns),
+        max([MIN_LARGE_VALUE, *unlisted_values]),
+    )
+    weights_by_label = defaultdict(list)
+    for part in parts:
+        for label, weight in part.label_weights:
+            weights_by_label[label].append(weight)
+    residuals = None
+    offset_bins: tuple[OffsetBin, ...] = ()
+    if weighted := [part for part in parts if part.weight_sum]:
+        weights = [part.weight_sum for part in weighted]
+        residuals = merge_residuals(list(map(get_residuals, weighted)), weights)
+    if any(part.max_base_margin for part in weighted):
+        # Sorting or converting all the tuples in one call would hold the GIL for seconds.
+        values = (chain.from_iterable(get_offset_bins(part)) for part in weighted)
+        bins = np.concatenate([np.fromiter(item, float) for item in values]).reshape(-1, 3).T
+        offset_bins = create_offset_bins(*bins[:, np.lexsort(bins[::-1])])
+    return RowSummary(
+        row_count=sum(part.row_count for part in parts),
+        nonzero_count=sum(part.nonzero_count for part in parts),
+        feature_count=max((part.feature_count for part in parts), default=0),
+        max_weight=max((part.max_weight for part in parts), default=0.0),
+        max_absolute_value=max((part.max_absolute_value for part in parts), default=0.0),
+        min_label=min((part.min_label for part in parts), default=0.0),
+        max_label=max((part.max_label for part in parts), default=0.0),
+        label_weights=tuple(
+            (label, math.fsum(weights_by_label[label]))
+            for label in sorted(weights_by_label)[:MAX_LABEL_COUNT]
+        ),
+        dense_columns=_merge_dense_columns(parts),
+        large_columns=large_columns,
+        max_unlisted_value=max_unlisted_value,
+        max_base_margin=max((part.max_base_margin for part in parts), default=0.0),
+        residuals=residuals,
+        offset_bins=offset_bins,
+        **{name: math.fsum(getattr(part, name) for part in parts) for name in _WEIGHTED_FIELDS},
+    )
+
+
+def _select_large_columns(
+    columns: Iterable[tuple[int, float]], max_unlisted_value: float
+) -> tuple[tuple[tuple[int, float], ...], float]:
+    """Return large_columns and max_unlisted_value. columns may repeat a feature."""
+    maxima = dict(sorted(columns))
+    omitted_values = sorted(maxima.values(), reverse=True)[MAX_LARGE_COLUMN_COUNT:]
+    limit = max([max_unlisted_value, *omitted_values])
+    return tuple(column for column in maxima.items() if column[1] > limit), limit
+
+
+def _sample_dense_columns(rows: "Rows") -> tuple[DenseColumn, ...]:
+    sample_count = min(rows.row_count, _SAMPLE_ROW_COUNT)
+    sample = np.arange(1, 2 * sample_count, 2) * rows.row_count // (2 * sample_count)
+
+    def select_entries(entries: NDArray[Any], offsets: NDArray[np.int64]) -> NDArray[Any]:
+        return np.concatenate([entries[offsets[row] : offsets[row + 1]] for row in sample])
+
+    binary = select_entries(rows.binary_indices, rows.binary_offsets)
+    indices = np.append(select_entries(rows.valued_indices, rows.valued_offsets), binary)
+    values = np.append(select_entries(rows.values, rows.valued_offsets), np.ones(len(binary)))
+    features, ranks, counts = np.unique(indices, return_inverse=True, return_counts=True)
+    means = np.bincount(ranks, values) / counts
+    deviations = np.sqrt(np.bincount(ranks, (values - means[ranks]) ** 2) / counts)
+    is_frequent = counts > _MIN_VALUED_DENSITY * sample_count
+    fields = features, counts * (rows.row_count / sample_count), means, deviations
+    columns = map(DenseColumn, *(field[is_frequent].tolist() for field in fields))
+    return _select_dense_columns(columns, rows.row_count)
+
+
+def _merge_dense_columns(parts: list[RowSummary]) -> tuple[DenseColumn, ...]:
+    columns_by_feature = defaultdict(list)
+    for part in parts:
+        for column in part.dense_columns:
+            columns_by_feature[column.feature].append(column)
+    merged = []
+    for feature, columns in columns_by_feature.items():
+        count = math.fsum(column.entry_count for column in columns)
+        mean = math.fsum(column.entry_count * column.mean for column in columns) / count
+        square_sum = math.fsum(
+            column.entry_count * (column.deviation**2 + (column.mean - mean) ** 2)
+            for column in columns
+        )
+        merged.append(DenseColumn(feature, count, mean, math.sqrt(square_sum / count)))
+    return _select_dense_columns(merged, sum(part.row_count for part in parts))
+
+
+def _select_dense_columns(
+    columns: Iterable[DenseColumn], row_count: int
+) -> tuple[DenseColumn, ...]:
+    """If there are too many, keep those with the largest norms."""
+
+    def is_dense(column: DenseColumn) -> bool:
+        is_binary = (column.mean, column.deviation) == (1, 0)
+        min_density = _MIN_BINARY_DENSITY if is_binary else _MIN_VALUED_DENSITY
+        return column.entry_count > min_density * row_count
+
+    ordered = sorted(filter(is_dense, columns), key=lambda item: (-get_square_sum(item), item))
+    return tuple(sorted(ordered[:MAX_LISTED_COLUMN_COUNT]))
+
+
+def get_square_sum(column: DenseColumn) -> float:
+    return column.entry_count * (column.mean**2 + column.deviation**2)

@@ -1,0 +1,1 @@
+"""Tasks, threads, retries, atomic files and kernel compilation."""

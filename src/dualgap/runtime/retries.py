@@ -1,0 +1,72 @@
+"""Repeats an idempotent operation while the cluster recovers from a fault."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from dualgap.errors import (
+    DiskFailureError,
+    DiskFullError,
+    ExpiredWriteSequenceError,
+    LostRecordError,
+    RetryTimeoutError,
+    UnavailableError,
+)
+from dualgap.runtime.concurrency import get_loop_time
+
+Result = TypeVar("Result")
+MIN_BACKOFF_SECONDS = 0.02
+MAX_BACKOFF_SECONDS = 0.3
+TIMER_TOLERANCE_SECONDS = 0.5  # A timeout can expire slightly early.
+SLOW_ATTEMPT_SECONDS = 1.0
+MAX_CONNECT_SECONDS = 6.0  # Longer than a connect timeout, during which nothing is transferred.
+MAX_SLOW_RETRY_COUNT = 2  # A rolling restart of three replicas can fail two attempts.
+
+
+def is_retryable(error: BaseException | None) -> bool:
+    """Return whether the same request may soon succeed, at this node or at another."""
+    is_final = isinstance(
+        error, DiskFullError | LostRecordError | ExpiredWriteSequenceError | RetryTimeoutError
+    )
+    return isinstance(error, UnavailableError) and not is_final
+
+
+async def retry_unavailable(
+    operation: Callable[[], Awaitable[Result]], timeout: float, transfer_timeout: float = 0.0
+) -> Result:
+    """Raises the first error that occurs after timeout seconds, or that is not retryable.
+
+    For transfer_timeout seconds, slow attempts do not count, because a transfer over a slow link
+    can outlast timeout before a server restarts.
+    """
+    min_deadline = get_loop_time() + timeout
+    max_deadline = max(min_deadline, get_loop_time() + transfer_timeout - TIMER_TOLERANCE_SECONDS)
+    backoff_seconds = MIN_BACKOFF_SECONDS
+    slow_durations: list[float] = []
+    while True:
+        start_time = get_loop_time()
+        try:
+            return await operation()
+        except UnavailableError as error:
+            attempt_seconds = get_loop_time() - start_time
+            if isinstance(error, DiskFailureError):
+                slow_durations.clear()
+            elif attempt_seconds >= min(SLOW_ATTEMPT_SECONDS, timeout / 2):
+                slow_durations.append(attempt_seconds)
+            deadline = min_deadline + _compute_exempt_seconds(slow_durations, timeout)
+            if not is_retryable(error) or get_loop_time() >= min(deadline, max_deadline):
+                raise
+        await asyncio.sleep(backoff_seconds)
+        backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+
+def _compute_exempt_seconds(durations: list[float], timeout: float) -> float:
+    """Return how much of the durations of slow attempts does not count towards timeout.
+
+    Beyond MAX_SLOW_RETRY_COUNT attempts, those that may be connect timeouts count. If too many
+    remain, timeout counts from the failure of the first of them.
+    """
+    if len(durations) > MAX_SLOW_RETRY_COUNT:
+        min_seconds = min(MAX_CONNECT_SECONDS, timeout / 2)
+        durations = [seconds for seconds in durations if seconds >= min_seconds]
+    return durations[0] if len(durations) > MAX_SLOW_RETRY_COUNT else sum(durations)

@@ -1,0 +1,1 @@
+"""Read options, feature specifications, column types and input limits."""

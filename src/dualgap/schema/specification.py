@@ -1,0 +1,278 @@
+"""How files are read, and what a feature index means."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any, Literal
+
+import msgspec
+
+from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.schema.limits import MAX_FEATURE_COUNT
+
+FileFormat = Literal["libsvm", "npz", "parquet", "csv"]
+NumericTransform = Literal["identity", "log"]
+HashingVersion = Literal[1, 2, 3, 4]
+# Pairs of a name and a type of docs/hashing.md, sorted by name.
+ColumnTypes = tuple[tuple[str, str], ...]
+
+DEFAULT_HASHING_VERSION: HashingVersion = 4
+FIRST_TYPED_VERSION = 4  # From this hashing version on, columns have types.
+DEFAULT_HASH_MODULUS = 2**20
+DEFAULT_LABEL_COLUMN = "label"
+DEFAULT_VECTOR_COLUMN = "features"
+
+
+class ColumnHashing(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Maps the cells of a table to features, as docs/hashing.md defines. Names are sorted.
+
+    The identities of stored partitions hash the JSON form, so a new field is omitted by default.
+    """
+
+    function: Literal["murmur3_x86_32", "xxh64"]
+    seed: int
+    modulus: int
+    label_column: str
+    weight_column: str | None
+    numeric_columns: tuple[str, ...]
+    categorical_columns: tuple[str, ...]
+    numeric_transform: NumericTransform
+    # Set iff the columns have positions as names. A default from a factory is never omitted.
+    positional_column_count: int | None = msgspec.field(default_factory=lambda: None)
+    version: HashingVersion = 1
+    crosses: tuple[tuple[str, ...], ...] = ()
+
+
+class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The columns whose role was stated and not inferred, so that no later file calls it in doubt.
+
+    local_date_columns are those of categorical_columns that had dates in a local format.
+    """
+
+    ignored_columns: tuple[str, ...] = ()
+    categorical_columns: tuple[str, ...] = ()
+    local_date_columns: tuple[str, ...] = ()
+
+
+class TargetColumns(msgspec.Struct, frozen=True):
+    label_column: str
+    weight_column: str | None
+
+
+class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
+    """Decides the meaning of a feature index, and the column that holds base margins.
+
+    Without hashing, index j of a file is feature j - index_base. vector_column and target_columns
+    are unset until a sparse Parquet file decides them. delimiter is that of the last text table
+    for which it was stated or that had no header. Other files may have another one.
+
+    column_types omits the columns that have had no value. has_backslash_escapes is set once a text
+    table has shown Spark's dialect, which then applies to files that fit both dialects.
+    """
+
+    index_base: int = 0
+    hashing: ColumnHashing | None = None
+    offset_column: str | msgspec.UnsetType = msgspec.UNSET
+    vector_column: str | msgspec.UnsetType = msgspec.UNSET
+    target_columns: TargetColumns | msgspec.UnsetType = msgspec.UNSET
+    stated_roles: StatedRoles | msgspec.UnsetType = msgspec.UNSET
+    delimiter: str | msgspec.UnsetType = msgspec.UNSET
+    column_types: ColumnTypes | msgspec.UnsetType = msgspec.UNSET
+    has_backslash_escapes: bool | msgspec.UnsetType = msgspec.UNSET
+
+    def get_column_types(self) -> dict[str, str]:
+        return dict(self.column_types or ())
+
+
+class ReadOptions(msgspec.Struct, frozen=True):
+    """What the user stated about the input files. None means not stated.
+
+    feature_count bounds the indices of LIBSVM and .npz files, and is the hash modulus for tables.
+    Columns are given by name, by 0-based position, or as an inclusive range FIRST-LAST of either.
+    """
+
+    index_base: int | None = None
+    feature_count: int | None = None
+    label_column: str | None = None
+    weight_column: str | None = None
+    numeric_columns: tuple[str, ...] = ()
+    categorical_columns: tuple[str, ...] = ()
+    ignore_columns: tuple[str, ...] = ()
+    numeric_transform: NumericTransform | None = None
+    header: bool | None = None
+    delimiter: str | None = None
+    file_format: FileFormat | None = None
+    is_label_absent: bool = False  # For predictions on a table without a header.
+    offset_column: str | None = None
+    crosses: tuple[tuple[str, ...], ...] = ()
+    hashing_version: HashingVersion | None = None
+    max_invalid_rows: int = 0
+    # An import sets these three: the specification that its rows are added to, which supplies what
+    # is not stated, the columns that are numeric in any of its files, and the types of all files.
+    dataset_specification: FeatureSpecification | None = None
+    fractional_columns: tuple[str, ...] = ()
+    inferred_types: ColumnTypes | None = None
+    string_columns: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        for name in ("label_column", "weight_column", "offset_column"):
+            if (reference := getattr(self, name)) is not None:
+                msgspec.structs.force_setattr(self, name, str(reference))
+        for name in ("numeric_columns", "categorical_columns", "string_columns", "ignore_columns"):
+            msgspec.structs.force_setattr(self, name, _format_references(getattr(self, name)))
+        msgspec.structs.force_setattr(self, "crosses", tuple(map(_format_references, self.crosses)))
+        if self.index_base not in (None, 0, 1):
+            raise InvalidInputError(f"--index-base {self.index_base} is not 0 or 1")
+        if self.feature_count is not None and not 1 <= self.feature_count <= MAX_FEATURE_COUNT:
+            raise InvalidInputError(
+                f"--features {self.feature_count} is not in [1, {MAX_FEATURE_COUNT}]"
+            )
+        if self.max_invalid_rows < 0:
+            raise InvalidInputError(f"--max-invalid-rows {self.max_invalid_rows} is negative")
+        if self.delimiter is not None and (
+            len(self.delimiter) != 1 or not self.delimiter.isascii() or self.delimiter in '"\r\n'
+        ):
+            raise InvalidInputError(
+                f"--delimiter {self.delimiter!r} must be one ASCII character other than a quote "
+                "or a line ending"
+            )
+
+
+def _format_references(references: Any) -> tuple[str, ...]:
+    """Accept integer positions, and one column in place of a sequence."""
+    return tuple(map(str, [references] if isinstance(references, str | int) else references))
+
+
+def merge_specifications(
+    specifications: Iterable[tuple[str, FeatureSpecification]],
+) -> FeatureSpecification:
+    """Return the specification of the rows of several named sources, or raise ConflictError.
+
+    The last target_columns and delimiter apply, because they decide no margin.
+    """
+    (owner, merged), *others = specifications
+    for name, other in others:
+        merged = _adopt_numeric_columns(merged, other)
+        require_same_specification(other, merged, name, owner)
+        merged = msgspec.structs.replace(
+            merged,
+            vector_column=other.vector_column or merged.vector_column,
+            target_columns=other.target_columns or merged.target_columns,
+            stated_roles=merge_roles(merged.stated_roles, other.stated_roles),
+            delimiter=other.delimiter or merged.delimiter,
+            column_types=sort_column_types(merged.get_column_types() | other.get_column_types()),
+            has_backslash_escapes=other.has_backslash_escapes or merged.has_backslash_escapes,
+        )
+    return merged
+
+
+def _adopt_numeric_columns(
+    specification: FeatureSpecification, other: FeatureSpecification
+) -> FeatureSpecification:
+    """A column without a type has had no value, so its rows are the same in either role."""
+    hashing = specification.hashing
+    if not (hashing and other.hashing and hashing.version >= FIRST_TYPED_VERSION):
+        return specification
+    stated = (specification.stated_roles or StatedRoles()).categorical_columns
+    names = {*hashing.categorical_columns}.intersection(other.hashing.numeric_columns)
+    names = names.difference(specification.get_column_types(), stated)
+    hashing = msgspec.structs.replace(
+        hashing,
+        numeric_columns=tuple(sorted({*hashing.numeric_columns, *names})),
+        categorical_columns=tuple(sorted({*hashing.categorical_columns} - names)),
+    )
+    return msgspec.structs.replace(specification, hashing=hashing)
+
+
+def sort_column_types(types: Mapping[str, str]) -> ColumnTypes | msgspec.UnsetType:
+    return tuple(sorted(types.items())) or msgspec.UNSET
+
+
+def merge_roles(*roles: StatedRoles | msgspec.UnsetType) -> StatedRoles | msgspec.UnsetType:
+    fields = zip(*(msgspec.structs.astuple(item) for item in roles if item), strict=True)
+    columns = [tuple(sorted(set().union(*field))) for field in fields]
+    return StatedRoles(*columns) if any(columns) else msgspec.UNSET
+
+
+def require_same_targets(specifications: Iterable[tuple[str, FeatureSpecification]]) -> None:
+    """Refuse sparse rows whose labels or weights come from different columns."""
+    sources: dict[TargetColumns, str] = {}
+    for name, specification in specifications:
+        if targets := specification.target_columns:
+            sources.setdefault(targets, name)
+    if len(sources) > 1:
+        differences = "; ".join(
+            f"{name} has --label-column {targets.label_column!r} and --weight-column "
+            f"{targets.weight_column!r}"
+            for targets, name in sources.items()
+        )
+        raise ConflictError(
+            f"the feature specification differs: {differences}; only an import that replaces all "
+            "partitions can change these columns"
+        )
+
+
+def require_same_specification(
+    actual: FeatureSpecification,
+    expected: FeatureSpecification,
+    actual_source: str,
+    expected_source: str,
+) -> None:
+    """Raise ConflictError, naming both sources and each field in which their margins differ."""
+    if actual.hashing and not expected.hashing:
+        difference = "found hashed columns, expected feature indices"
+    elif expected.hashing and not actual.hashing:
+        difference = "found feature indices, expected hashed columns"
+    elif len({actual.vector_column, expected.vector_column} - {msgspec.UNSET}) > 1:
+        difference = (
+            f"the vector column is {actual.vector_column!r}, expected {expected.vector_column!r}"
+        )
+    else:
+        actual = _adopt_numeric_columns(actual, expected)
+        fields = _list_fields(actual)
+        difference = "; ".join(
+            f"{name} is {fields[name]!r}, expected {value!r}"
+            for name, value in _list_fields(expected).items()
+            if fields[name] != value
+        ) or _describe_type_conflicts(actual, expected)
+        if actual.hashing and expected.hashing:
+            difference += _describe_remedy(actual.hashing, expected.hashing)
+    if difference:
+        raise ConflictError(
+            f"{actual_source}: the feature specification differs from that of {expected_source}: "
+            f"{difference}"
+        )
+
+
+def _describe_remedy(actual: ColumnHashing, expected: ColumnHashing) -> str:
+    if actual.version != expected.version:
+        option = f"--hashing-version {expected.version}"
+    elif {*actual.categorical_columns} & {*expected.numeric_columns}:
+        option = f"--numeric-columns {','.join(expected.numeric_columns)}"
+    elif names := {*actual.numeric_columns} & {*expected.categorical_columns}:
+        option = f"--categorical-columns {','.join(sorted(names))}"
+    else:
+        return ""
+    return f". Read the files, or if they are stored import them into a new dataset, with {option}"
+
+
+def _describe_type_conflicts(actual: FeatureSpecification, expected: FeatureSpecification) -> str:
+    types = actual.get_column_types()
+    conflicts = "; ".join(
+        f"column {name!r} has the type {types[name]}, expected {expected_type}"
+        for name, expected_type in expected.get_column_types().items()
+        if types.get(name, expected_type) != expected_type
+    )
+    return conflicts and (
+        f"{conflicts}. A stored type never changes, so import the files into one dataset, or "
+        "into new ones with the same --string-columns"
+    )
+
+
+def _list_fields(specification: FeatureSpecification) -> dict[str, Any]:
+    fields = msgspec.structs.asdict(specification.hashing) if specification.hashing else {}
+    fields.pop("weight_column", None)
+    fields.pop("function", None)  # The version decides it.
+    fields["--hashing-version"] = fields.pop("version", None)
+    return fields | {
+        "index_base": specification.index_base,
+        "offset_column": specification.offset_column or None,
+    }

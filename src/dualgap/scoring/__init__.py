@@ -1,0 +1,1 @@
+"""Applies a model to files, tables and single rows, without a cluster."""

@@ -1,0 +1,1 @@
+"""Generates synthetic click logs."""

@@ -1,0 +1,1 @@
+"""A job's plan, manifests and round messages. No module here performs I/O."""

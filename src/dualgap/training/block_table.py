@@ -1,0 +1,122 @@
+"""A job's blocks as arrays, so that the leader need not visit one Python object for each."""
+
+import dataclasses
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from dualgap.training.manifest import Block, DualGroup
+
+ABSENT_BLOCK = -1
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
+class BlockTable:
+    """The arrays are indexed by block id. The blocks from current_count on are retired.
+
+    references holds each encoded BlockReference as a msgspec.Raw.
+    """
+
+    current_count: int
+    references: NDArray[np.object_]
+    keys: NDArray[np.uint64]
+    row_counts: NDArray[np.int64]
+    nonzero_counts: NDArray[np.int64]
+    byte_counts: NDArray[np.int64]
+    sampling_rates: NDArray[np.float64]
+    weight_scales: NDArray[np.float64]
+    has_sampling_offsets: NDArray[np.bool_]
+    partition_indices: NDArray[np.int64]
+
+    def __len__(self) -> int:
+        return len(self.keys)
+
+    def get_encoded_blocks(self, block_ids: Sequence[int]) -> tuple[Block, ...]:
+        """Return blocks that can only be sent: their references are readable after decoding."""
+        ids = np.array(block_ids, np.int64)
+        columns = self.keys, self.references, self.sampling_rates, self.weight_scales
+        is_retired = (ids >= self.current_count).tolist()
+        flags = is_retired, self.has_sampling_offsets[ids].tolist()
+        return tuple(map(Block, block_ids, *(item[ids].tolist() for item in columns), *flags))
+
+    def list_columns(self) -> list[NDArray[Any]]:
+        return [getattr(self, field.name) for field in dataclasses.fields(self)[1:]]
+
+    def inherit_groups(
+        self, groups: Iterable[DualGroup], previous: "BlockTable"
+    ) -> tuple[DualGroup, ...]:
+        """Renumber the groups of a job on previous. New blocks form a group without duals."""
+        block_ids = self.find_blocks(previous.keys)
+        is_new = np.ones(len(self), bool)
+        inherited = []
+        for group in groups:
+            members = block_ids.take(group.block_ids)
+            members = np.sort(members[members != ABSENT_BLOCK])
+            is_new[members] = False
+            inherited.append(replace(group, block_ids=tuple(members.tolist())))
+        inherited.append(DualGroup("", (), tuple(np.flatnonzero(is_new).tolist())))
+        return tuple(group for group in inherited if group.block_ids)
+
+    def get_current_table(self) -> "BlockTable":
+        count = self.current_count
+        return BlockTable(count, *(column[:count] for column in self.list_columns()))
+
+    def remove_retired_blocks(self, groups: Iterable[DualGroup]) -> tuple[DualGroup, ...]:
+        counts = ((group, bisect_left(group.block_ids, self.current_count)) for group in groups)
+        return tuple(
+            replace(group, block_ids=group.block_ids[:count]) for group, count in counts if count
+        )
+
+    def find_blocks(self, keys: NDArray[np.uint64]) -> NDArray[np.int64]:
+        """Return the id of the block with each key, or ABSENT_BLOCK."""
+        order, sorted_keys = self._key_index
+        indices = np.empty(len(keys), np.int64)
+        key_order = np.argsort(keys)  # Searches in ascending order cause fewer cache misses.
+        indices[key_order] = np.searchsorted(sorted_keys, keys[key_order]) % len(self)
+        return np.where(sorted_keys[indices] == keys, order[indices], ABSENT_BLOCK)
+
+    @cached_property
+    def _key_index(self) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
+        order = np.argsort(self.keys)
+        return order, self.keys[order]
+
+
+def create_block_table(blocks: Sequence[Block]) -> BlockTable:
+    """Return the table of one partition."""
+    references = [block.reference for block in blocks]
+    encoded = (msgspec.Raw(msgspec.msgpack.encode(reference)) for reference in references)
+    return BlockTable(
+        len(blocks),
+        np.fromiter(encoded, object, len(blocks)),
+        np.array([block.key for block in blocks], np.uint64),
+        np.array([reference.row_count for reference in references], np.int64),
+        np.array([reference.nonzero_count for reference in references], np.int64),
+        np.array([reference.location.length for reference in references], np.int64),
+        np.array([block.negative_sampling_rate for block in blocks], np.float64),
+        np.ones(len(blocks)),
+        np.ones(len(blocks), bool),
+        np.zeros(len(blocks), np.int64),
+    )
+
+
+def join_block_tables(
+    tables: Sequence[BlockTable],
+    weight_scales: Sequence[float],
+    current_table_count: int,
+    has_sampling_offsets: bool,
+) -> BlockTable:
+    """tables has one for each partition. Those from current_table_count on are retired."""
+    counts = list(map(len, tables))
+    columns = zip(*(table.list_columns() for table in tables), strict=True)
+    return dataclasses.replace(
+        BlockTable(sum(counts[:current_table_count]), *map(np.concatenate, columns)),
+        weight_scales=np.repeat(np.array(weight_scales, np.float64), counts),
+        has_sampling_offsets=np.full(sum(counts), has_sampling_offsets),
+        partition_indices=np.repeat(np.arange(len(counts)), counts),
+    )

@@ -1,0 +1,201 @@
+"""The fixed plan of a job, and the manifest that each of its rounds commits."""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
+from typing import ClassVar
+
+import msgspec
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from dualgap.protocol.records import BlockList, BlockReference, Partition
+from dualgap.schema.specification import FeatureSpecification
+from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.parameters import ShardStep
+from dualgap.solver.problem import Problem
+from dualgap.solver.shard.state import WEIGHTS_PART
+from dualgap.solver.steps import SolverState, get_dense_model
+from dualgap.storage.blob_client import BlobRange
+from dualgap.storage.digests import Digest
+from dualgap.storage.weights import WeightIndex
+
+ShardParts = tuple[Digest, ...]
+MANIFEST_VERSION = 2
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """Blob: what a job fixes at submission. weight_scales multiplies each partition's weights.
+
+    A warm start with problem.keeps_sums subtracts retired_partitions from the previous job's sums.
+    Any other begins at the WeightIndex starting_weights, and may inherit that job's duals.
+    """
+
+    record_version: ClassVar[int] = 2
+    job_id: str
+    problem: Problem
+    specification: FeatureSpecification
+    partitions: tuple[Partition, ...]
+    weight_scales: tuple[float, ...]
+    retired_partitions: tuple[Partition, ...] = ()
+    retired_weight_scales: tuple[float, ...] = ()
+    starting_weights: Digest | None = None
+    inherits_duals: bool = False
+
+    def remove_retired_partitions(self) -> "Plan":
+        return replace(self, retired_partitions=(), retired_weight_scales=())
+
+
+class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """block_id is the block's index in one job; key identifies its duals across jobs."""
+
+    block_id: int
+    key: int
+    reference: BlockReference
+    negative_sampling_rate: float
+    weight_scale: float = 1.0
+    is_retired: bool = False
+    has_sampling_offset: bool = False
+
+
+def select_block(block: Block) -> BlockSelection:
+    scale, rate = block.weight_scale, block.negative_sampling_rate
+    if block.has_sampling_offset:
+        return BlockSelection(block.key, (scale, scale), block.is_retired, abs(math.log(rate)))
+    return BlockSelection(block.key, (scale / rate, scale), block.is_retired)
+
+
+class DualGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Blocks whose duals worker_id wrote together.
+
+    chain locates the indices of checkpoints/duals.py, oldest first. It is empty for blocks that
+    have no duals yet.
+    """
+
+    worker_id: str
+    chain: tuple[BlobRange, ...]
+    block_ids: tuple[int, ...]
+
+    @property
+    def state(self) -> Digest | None:
+        """Identifies the duals: each index includes the digest of its predecessor."""
+        return self.chain[-1].digest if self.chain else None
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """Blob: the complete state of a job after a round. Each block is in exactly one group.
+
+    In round 0, shards holds the shards that a warm start continues, or no parts. Until the
+    statistics are complete, pending_block_ids are those that they lack, or None for all. step,
+    base_solver and base_shards let an audit replay the round. Up to the first version, base_shards
+    is empty, and starting_weights is the WeightIndex of a warm start's source.
+
+    has_verified_sums is false if release 0.2.0 wrote the manifest, whose sums may then be wrong.
+    """
+
+    plan: Digest
+    round: int
+    groups: tuple[DualGroup, ...]
+    shards: tuple[ShardParts, ...]
+    solver: SolverState
+    pending_block_ids: tuple[int, ...] | None = None
+    base: Digest | None = None
+    included_workers: tuple[str, ...] = ()
+    base_shards: tuple[ShardParts, ...] = ()
+    base_solver: SolverState | None = None
+    step: ShardStep | None = None
+    starting_weights: Digest | None = None
+    has_verified_sums: bool = False
+    format_version: int = MANIFEST_VERSION
+
+
+def create_weight_index(plan: Plan, manifest: Manifest) -> WeightIndex:
+    problem = plan.problem
+    intercept, dense_weights = get_dense_model(problem, manifest.solver)
+    return WeightIndex(
+        feature_count=problem.feature_count,
+        intercept=intercept,
+        parts=tuple(parts[WEIGHTS_PART] for parts in manifest.shards),
+        objective=problem.objective,
+        specification=plan.specification,
+        row_count=problem.row_count,
+        weight_sum=problem.weight_sum / max(plan.weight_scales),
+        class_labels=problem.class_labels,
+        extra_weights=tuple(dense_weights),
+    )
+
+
+def compute_block_key(identity: str, index: int, reference: BlockReference) -> int:
+    return xxhash.xxh3_64_intdigest(f"{identity}/{index}/{reference.location.digest}".encode())
+
+
+def enumerate_blocks(
+    partitions: Iterable[Partition], block_lists: Iterable[BlockList], first_block_id: int = 0
+) -> list[Block]:
+    blocks: list[Block] = []
+    for partition, block_list in zip(partitions, block_lists, strict=True):
+        for index, reference in enumerate(block_list.blocks):
+            key = compute_block_key(partition.identity, index, reference)
+            block_id = first_block_id + len(blocks)
+            blocks.append(Block(block_id, key, reference, partition.negative_sampling_rate))
+    return blocks
+
+
+class GroupIndex:
+    """Finds blocks among disjoint groups. Finding a whole group needs no Python code per block."""
+
+    def __init__(self, groups: Sequence[DualGroup]) -> None:
+        self._groups = groups
+        self._by_first_block = {group.block_ids[:1]: group for group in groups}
+
+    def find_group(self, block_ids: tuple[int, ...]) -> DualGroup | None:
+        """Return the group that consists of exactly block_ids."""
+        group = self._by_first_block.get(block_ids[:1])
+        return group if group is not None and group.block_ids == block_ids else None
+
+    def select_groups(self, block_ids: Sequence[int]) -> tuple[DualGroup, ...]:
+        """Return the groups, restricted to block_ids."""
+        if group := self.find_group(block_ids := tuple(block_ids)):
+            return (replace(group, block_ids=block_ids),)  # One tuple compares faster than copies.
+        members: dict[int, list[int]] = {}
+        indices = self._group_indices[np.array(block_ids, np.int64)].tolist()
+        for index, block_id in zip(indices, block_ids, strict=True):
+            members.setdefault(index, []).append(block_id)
+        return tuple(
+            replace(self._groups[index], block_ids=tuple(ids)) for index, ids in members.items()
+        )
+
+    @cached_property
+    def _group_indices(self) -> NDArray[np.int32]:
+        """The index of each block's group. It is out of range for a block that has none."""
+        members = [np.array(group.block_ids, np.int64) for group in self._groups]
+        block_ids = np.concatenate(members)
+        indices = np.full(block_ids.max() + 1, len(members), np.int32)
+        indices[block_ids] = np.repeat(np.arange(len(members)), list(map(len, members)))
+        return indices
+
+
+def select_groups(
+    groups: Sequence[DualGroup], assignment: Mapping[str, Sequence[int]]
+) -> dict[str, tuple[DualGroup, ...]]:
+    """Return for each key of assignment the groups, restricted to its blocks."""
+    index = GroupIndex(groups)
+    return {key: index.select_groups(block_ids) for key, block_ids in assignment.items()}
+
+
+def replace_groups(
+    groups: Sequence[DualGroup], new_groups: Sequence[DualGroup]
+) -> tuple[DualGroup, ...]:
+    """Return new_groups and what remains of groups without their blocks."""
+    index, new_index = GroupIndex(groups), GroupIndex(new_groups)
+    replaced_ids = set[int]().union(
+        *(group.block_ids for group in new_groups if not index.find_group(group.block_ids))
+    )
+    remainders = [
+        replace(group, block_ids=tuple(sorted(set(group.block_ids) - replaced_ids)))
+        for group in groups
+        if not (new_index.find_group(group.block_ids) or replaced_ids.issuperset(group.block_ids))
+    ]
+    return (*remainders, *new_groups)

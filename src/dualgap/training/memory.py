@@ -1,0 +1,85 @@
+"""The peak memory of a job on servers and workers. docs/performance.md has the measurements."""
+
+import math
+from collections.abc import Collection
+
+from dualgap.errors import DualgapError, InvalidInputError
+from dualgap.membership.heartbeats import NodeIdentity
+from dualgap.solver.problem import Problem
+
+# The leader plans with this fraction of a worker's memory.
+MAX_MEMORY_FRACTION = 0.8
+SERVER_BYTES_PER_COLUMN = 350
+WORKER_BYTES_PER_ROW, WORKER_BYTES_PER_NONZERO, WORKER_BYTES_PER_DENSE_VALUE = 56, 4, 8
+_REMEDY = "add machines, or use fewer rows or smaller feature indices"
+
+
+def estimate_shard_bytes(problem: Problem) -> float:
+    """Every column may be nonempty, unless there are fewer nonzeros."""
+    column_count = min(problem.feature_count, problem.nonzero_count)
+    return SERVER_BYTES_PER_COLUMN * column_count / problem.shard_count
+
+
+def estimate_row_bytes(row_count: int, nonzero_count: int, dense_count: int) -> int:
+    row_bytes = WORKER_BYTES_PER_ROW + WORKER_BYTES_PER_DENSE_VALUE * dense_count
+    return row_bytes * row_count + WORKER_BYTES_PER_NONZERO * nonzero_count
+
+
+def require_memory(
+    required: float,
+    available: float | None,
+    subject: str,
+    owner: str,
+    error_type: type[DualgapError] = InvalidInputError,
+) -> None:
+    """A job outlives the nodes that it exhausts, so it would stop each of them in turn."""
+    if available is not None and required > available:
+        raise error_type(
+            f"{subject} need about {required / 1e9:.1f} GB of memory, but {owner} "
+            f"{available / 1e9:.1f} GB; {_REMEDY}"
+        )
+
+
+def sum_memory(nodes: Collection[NodeIdentity]) -> float:
+    """Return infinity if there is no node, or if the memory of any is unknown."""
+    return sum(node.memory_byte_count or math.inf for node in nodes) or math.inf
+
+
+def compute_shard_capacity(problem: Problem, server: NodeIdentity) -> int:
+    """Return how many of the shards fit the memory of server."""
+    if not (server.memory_byte_count and (shard_bytes := estimate_shard_bytes(problem))):
+        return problem.shard_count
+    return min(problem.shard_count, int(server.memory_byte_count // shard_bytes))
+
+
+def find_shard_shortage(problem: Problem, servers: Collection[NodeIdentity]) -> str | None:
+    """Return an error message if no placement of the shards fits servers."""
+    capacity = sum(compute_shard_capacity(problem, server) for server in servers)
+    if capacity >= problem.shard_count:
+        return None
+    return (
+        f"{problem.shard_count} shards need about {estimate_shard_bytes(problem) / 1e9:.2g} GB of "
+        f"memory each, but the servers can hold {capacity}; {_REMEDY}"
+    )
+
+
+def admit_job(
+    problem: Problem, servers: Collection[NodeIdentity], workers: Collection[NodeIdentity]
+) -> None:
+    """servers and workers include briefly absent ones. Each node also checks its own share."""
+    row_bytes = estimate_row_bytes(
+        problem.row_count, problem.nonzero_count, len(problem.dense_features)
+    )
+    needs = (
+        (
+            servers,
+            problem.shard_count * estimate_shard_bytes(problem),
+            f"{problem.feature_count} features",
+            "servers",
+        ),
+        (workers, row_bytes, f"{problem.row_count} rows", "workers"),
+    )
+    for nodes, required, subject, role in needs:
+        require_memory(required, sum_memory(nodes), subject, f"the {role} have")
+    if servers and (shortage := find_shard_shortage(problem, servers)):
+        raise InvalidInputError(shortage)

@@ -1,0 +1,195 @@
+"""The messages of a round, in the order in which they are sent."""
+
+from typing import Literal
+
+import msgspec
+
+from dualgap.errors import InternalError, UnavailableError
+from dualgap.membership.heartbeats import AttemptId
+from dualgap.solver.parameters import (
+    ColumnSummary,
+    ProximalParameters,
+    ShardReduction,
+    ShardStep,
+    StepParameters,
+    WorkerReport,
+)
+from dualgap.solver.problem import Problem
+from dualgap.storage.digests import Digest
+from dualgap.training.manifest import Block, DualGroup, ShardParts
+from dualgap.transport.calls import Request
+
+Phase = Literal["statistics", "pass", "evaluation"]
+
+
+class LoadReport(msgspec.Struct, frozen=True):
+    """The stored size of the blocks that a load did not find in memory, and its duration."""
+
+    byte_count: int
+    seconds: float
+
+
+class PreloadBlocks(Request[LoadReport], frozen=True):
+    """Leader to worker: keep rows of a running import in memory, if they fit, for a later job.
+
+    The blocks belong to no job yet, so only their keys identify them.
+    """
+
+    blocks: tuple[Block, ...]
+    dense_features: tuple[int, ...]
+
+
+class LoadBlocks(Request[LoadReport], frozen=True):
+    """Leader to worker: load rows and committed duals in the background, for later attempts.
+
+    If it lacks the memory, it releases all except owned_block_ids, or raises MemoryFullError.
+    """
+
+    attempt_id: AttemptId
+    plan: Digest
+    problem: Problem
+    blocks: tuple[Block, ...]
+    groups: tuple[DualGroup, ...]
+    owned_block_ids: tuple[int, ...] = ()
+
+
+class ShardReference(msgspec.Struct, frozen=True, array_like=True):
+    """A state of one shard. If is_initial, it is derived from the warm start's parts, if any."""
+
+    plan: Digest
+    shard_index: int
+    parts: ShardParts
+    is_initial: bool = False
+
+
+class WorkerResult(msgspec.Struct, frozen=True, tag=True):
+    """A worker has staged its update on every shard, and its new duals are durable.
+
+    starting_states has (state, block ids) for the duals that it started from. staged_group is
+    None if no dual changed, as in an evaluation, which stages nothing. evaluated_block_ids are the
+    blocks that it completed, in any phase. phase_seconds covers the whole attempt, and its entry
+    "pass" is the time for completed_fraction of the selected rows.
+    """
+
+    attempt_id: AttemptId
+    base: Digest
+    starting_states: tuple[tuple[Digest | None, tuple[int, ...]], ...]
+    staged_group: DualGroup | None
+    report: WorkerReport
+    evaluated_block_ids: tuple[int, ...]
+    completed_fraction: float = 1.0
+    phase_seconds: dict[str, float] = {}
+    traffic: dict[str, int] = {}
+    sent_byte_count: int = 0
+
+
+class TransferFailure(msgspec.Struct, frozen=True, tag=True):
+    """A worker could not reach storage, or the shard on server_address."""
+
+    message: str
+    server_address: str | None
+    is_storage_full: bool = False
+    is_internal_error: bool = False
+
+    def create_error(self) -> UnavailableError:
+        return (InternalError if self.is_internal_error else UnavailableError)(self.message)
+
+
+class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
+    """Leader to worker: run one step on the blocks of groups, starting from their duals.
+
+    groups has all blocks that it owns, and selected_block_ids restricts a statistics pass or an
+    evaluation. shards has a server address and the base state for each shard. The worker aims to
+    reply within time_limit_seconds of receiving this, with partial work if necessary. It repeats a
+    failed transfer for up to timeout seconds. A repeated request gets the same reply.
+    """
+
+    attempt_id: AttemptId
+    incarnation: str
+    plan: Digest
+    base: Digest
+    round: int
+    write_sequence: int = msgspec.field(name="stamp")
+    parameters: StepParameters
+    shards: tuple[tuple[str, ShardReference], ...]
+    groups: tuple[DualGroup, ...]
+    selected_block_ids: tuple[int, ...] | None
+    phase: Phase
+    time_limit_seconds: float
+    timeout: float
+
+    @property
+    def is_evaluation(self) -> bool:
+        return self.phase == "evaluation"
+
+
+class ReviseAttempt(Request[None], frozen=True):
+    """Leader to worker: change a running attempt, unless a larger revision has arrived."""
+
+    attempt_id: AttemptId
+    revision: int
+    time_limit_seconds: float
+    shard_addresses: tuple[str, ...]
+
+
+class ResendUpdate(Request[None], frozen=True):
+    """Leader to worker: push a finished attempt's update of one shard to the shard's new server."""
+
+    attempt_id: AttemptId
+    shard_index: int
+    address: str
+
+
+class PullParts(Request[list[memoryview]], frozen=True, array_like=True):
+    """Worker to server: return some parts of a shard's state."""
+
+    attempt_id: AttemptId
+    shard: ShardReference
+    parts: tuple[int, ...]
+
+
+class PushUpdate(Request[bool], frozen=True, array_like=True):
+    """Worker to server: stage an update. The reply is False if the attempt is closed."""
+
+    worker_id: str
+    attempt_id: AttemptId
+    shard: ShardReference
+    payload: bytes
+
+
+class PullModel(Request[list[memoryview]], frozen=True, array_like=True):
+    """Worker to server: wait for the attempt's step, and return the model that it gives.
+
+    That model is not committed yet. The reply has its first parts, as far as they are new.
+    """
+
+    attempt_id: AttemptId
+    shard: ShardReference
+    timeout: float
+
+
+class SumUpdates(Request[ShardReduction], frozen=True):
+    """Leader to server: close the attempt, and sum exactly the updates of included_workers."""
+
+    attempt_id: AttemptId
+    shard: ShardReference
+    included_workers: tuple[str, ...]
+    proximal: ProximalParameters
+    absent_fraction: float = msgspec.field(name="absent_share")
+
+
+class StoredShard(msgspec.Struct, frozen=True):
+    parts: ShardParts
+    summary: ColumnSummary | None
+    write_seconds: float
+    sent_byte_count: int
+
+
+class ApplyStep(Request[StoredShard], frozen=True):
+    """Leader to server: compute the shard's next state and make it durable."""
+
+    attempt_id: AttemptId
+    shard: ShardReference
+    step: ShardStep
+    write_sequence: int = msgspec.field(name="stamp")
+    timeout: float

@@ -1,0 +1,298 @@
+"""Validates a submitted job and fixes its problem."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.model.objective import Loss, Objective, resolve_objective
+from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
+from dualgap.protocol.duplicates import remove_duplicates
+from dualgap.protocol.records import Dataset, JobOptions, Partition
+from dualgap.rows.offset_statistics import OffsetBin
+from dualgap.rows.sampling import ClassLabels, add_sampling_offset, correct_summary
+from dualgap.rows.summary import RowSummary, merge_summaries, scale_summary
+from dualgap.schema.specification import (
+    FeatureSpecification,
+    merge_specifications,
+)
+from dualgap.solver.certificate.bounds import estimate_rounding_error
+from dualgap.solver.problem import Problem, create_problem, find_class_labels
+from dualgap.storage.digests import Digest
+from dualgap.storage.weights import WeightIndex
+from dualgap.training.manifest import Plan
+
+# Each shard costs every worker two calls per round, which a smaller shard would not repay.
+MIN_SHARD_FEATURES = 16_384
+# The temporary arrays of a larger shard would be mapped and unmapped at every use.
+MAX_SHARD_FEATURES = 2**20
+# Shards are also the unit of work for threads, so few servers host several large ones each.
+MIN_PARALLEL_SHARD_COUNT, PARALLEL_SHARD_FEATURES = 8, 65_536
+# The range of the partitions' weight scales. Beyond the upper end, a warm start normalizes them.
+MIN_WEIGHT_SCALE, MAX_WEIGHT_SCALE = 2.0**-200, 2.0**30
+
+
+class WarmStart(NamedTuple):
+    """weights is the digest of model. plan is None if the version has no usable solver state."""
+
+    weights: Digest
+    model: WeightIndex
+    plan: Plan | None
+
+
+def create_plan(
+    options: JobOptions,
+    datasets: Mapping[str, Dataset],
+    server_count: int,
+    start: WarmStart | None,
+    offset_bins: tuple[OffsetBin, ...] = (),
+) -> Plan:
+    """A file in two datasets counts once. offset_bins, if any, replace those of all the rows."""
+    specification, partitions = _list_partitions(options, datasets)
+    previous = start.plan if start else None
+    if previous is not None and _has_obsolete_correction(previous):
+        previous = None
+    decays = _compute_decays(options, datasets, partitions)
+    weight_scales = _keep_weight_scales(partitions, decays, previous)
+    if weight_scales is None:
+        previous, weight_scales = None, tuple(decays)
+    summary, class_labels = _summarize_partitions(partitions, weight_scales, options.loss)
+    summary = replace(summary, offset_bins=offset_bins or summary.offset_bins)
+    feature_count = options.features or max(1, *(part.feature_count for part in partitions))
+    if feature_count < summary.feature_count:
+        raise InvalidInputError(
+            f"features={feature_count}, but the rows need {summary.feature_count} features"
+        )
+    if start is not None:
+        _validate_warm_start(options, specification, start.model)
+        feature_count = max(feature_count, start.model.feature_count)
+    shard_count = _count_shards(min(feature_count, summary.nonzero_count), server_count)
+    if previous is not None and shard_count <= 2 * previous.problem.shard_count:
+        shard_count = previous.problem.shard_count
+    weight_sum = summary.weight_sum / max(weight_scales)
+    objective = resolve_objective(
+        options.loss, options.l1, options.l2, options.fit_intercept, weight_sum
+    )
+
+    def create_problem_for_gap(gap: float) -> Problem:
+        inherited = previous.problem if previous else None
+        return create_problem(
+            objective,
+            options.method,
+            gap,
+            summary,
+            feature_count,
+            shard_count,
+            inherited,
+            class_labels,
+        )
+
+    problem = create_problem_for_gap(options.gap or NOMINAL_GAP)
+    if options.gap is None:
+        constant_loss = problem.constant_loss_with_offsets or 0.0
+        problem = create_problem_for_gap(
+            compute_default_gap(constant_loss, estimate_rounding_error(problem, constant_loss))
+        )
+    problem = replace(problem, has_sampling_offsets=options.loss == "logistic")
+    retired = (
+        _list_retired_partitions(partitions, previous) if previous and problem.keeps_sums else None
+    )
+    return Plan(
+        options.job_id,
+        replace(problem, is_warm=start is not None, keeps_sums=retired is not None),
+        specification,
+        tuple(replace(partition, row_identity=None) for partition in partitions),
+        weight_scales,
+        retired_partitions=tuple(partition for partition, _ in retired or ()),
+        retired_weight_scales=tuple(scale for _, scale in retired or ()),
+        starting_weights=start.weights if start and retired is None else None,
+        inherits_duals=previous is not None,
+    )
+
+
+def compute_weight_sum(options: JobOptions, datasets: Mapping[str, Dataset]) -> float:
+    """Return the n of a penalty such as "10/n"."""
+    _, partitions = _list_partitions(options, datasets)
+    decays = _compute_decays(options, datasets, partitions)
+    summary, _ = _summarize_partitions(_remove_offset_bins(partitions), decays, options.loss)
+    return summary.weight_sum / max(decays)
+
+
+def merge_offset_bins(
+    partitions: Sequence[Partition], weight_scales: Sequence[float], problem: Problem
+) -> tuple[OffsetBin, ...]:
+    """Return the bins of a job's rows, after its corrections for negative sampling."""
+    loss, class_labels = problem.objective.loss, problem.class_labels
+    return _summarize_partitions(partitions, weight_scales, loss, class_labels)[0].offset_bins
+
+
+def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> ClassLabels | None:
+    """Return the class labels that the stored rows have, whatever a job does to their weights."""
+    summary = merge_summaries(partition.summary for partition in _remove_offset_bins(partitions))
+    try:
+        return find_class_labels(Objective(loss, 0.0, 0.0, True), summary)
+    except InvalidInputError as error:
+        names = {
+            tuple(dict(item.summary.label_weights)): item.name for item in reversed(partitions)
+        }
+        listing = "; ".join(
+            f"{name} has {', '.join(map('{:g}'.format, labels))}"
+            for labels, name in sorted(names.items())[:3]
+            if labels
+        )
+        raise InvalidInputError(f"{error} ({listing})" if len(names) > 1 else str(error)) from error
+
+
+def find_class_mismatch(plan: Plan) -> str | None:
+    """Describe the error of a plan in which release 0.2.0 took class labels for rates."""
+    class_labels = find_partition_classes(plan.partitions, plan.problem.objective.loss)
+    if plan.problem.class_labels == class_labels:
+        return None
+    return (
+        f"the job used class_labels={plan.problem.class_labels}, but its rows have "
+        f"{class_labels}; train the model again"
+    )
+
+
+def _remove_offset_bins(partitions: Sequence[Partition]) -> list[Partition]:
+    """The bins dominate the duration of a merge, and only the constant model needs them."""
+    return [replace(part, summary=replace(part.summary, offset_bins=())) for part in partitions]
+
+
+def _has_obsolete_correction(plan: Plan) -> bool:
+    """Tell whether the duals of plan belong to weighted negatives, where offsets now apply."""
+    return (
+        plan.problem.objective.loss == "logistic"
+        and not plan.problem.has_sampling_offsets
+        and any(partition.negative_sampling_rate != 1 for partition in plan.partitions)
+    )
+
+
+def _compute_decays(
+    options: JobOptions, datasets: Mapping[str, Dataset], partitions: Sequence[Partition]
+) -> list[float]:
+    ages = {
+        partition.identity: age
+        for dataset in reversed([*datasets.values()])
+        for age, partition in enumerate(reversed(dataset.partitions))
+    }
+    half_lives = [ages[item.identity] / (options.half_life or math.inf) for item in partitions]
+    return [max(MIN_WEIGHT_SCALE, 2**-count) for count in half_lives]
+
+
+def _list_partitions(
+    options: JobOptions, datasets: Mapping[str, Dataset]
+) -> tuple[FeatureSpecification, tuple[Partition, ...]]:
+    specification = merge_specifications(
+        (f"dataset {name!r}", datasets[name].specification) for name in options.datasets
+    )
+    if specification.hashing and options.features not in (None, specification.hashing.modulus):
+        raise ConflictError(
+            f"features={options.features}, but the rows were hashed with the modulus "
+            f"{specification.hashing.modulus}; omit it, or import the files into a new dataset "
+            "with --features"
+        )
+    partitions = remove_duplicates(
+        partition for dataset in datasets.values() for partition in dataset.partitions
+    )
+    if options.expected_partitions not in (None, len(partitions)):
+        raise ConflictError(
+            f"expected_partitions={options.expected_partitions}, "
+            f"but the datasets have {len(partitions)} partitions"
+        )
+    if not any(partition.summary.row_count for partition in partitions):
+        raise InvalidInputError(
+            f"{partitions[0].name}: neither this file nor another has a row with a positive weight"
+        )
+    return specification, partitions
+
+
+def _count_shards(column_count: int, server_count: int) -> int:
+    server_count = max(1, server_count)
+    parallel_count = min(MIN_PARALLEL_SHARD_COUNT, column_count // PARALLEL_SHARD_FEATURES)
+    per_server = max(
+        parallel_count // server_count,
+        math.ceil(column_count / (server_count * MAX_SHARD_FEATURES)),
+    )
+    return max(1, min(per_server * server_count, math.ceil(column_count / MIN_SHARD_FEATURES)))
+
+
+def _keep_weight_scales(
+    partitions: Sequence[Partition], scales: Sequence[float], previous: Plan | None
+) -> tuple[float, ...] | None:
+    """Return a multiple of scales that agrees with those of previous, or None if there is none.
+
+    A common factor does not change the objective. So when the window moves, the new partitions get
+    larger scales, and the others keep theirs, with their duals and their part of the column sums.
+    A factor below 1 is rejected, because it could take the row weights below their valid range.
+    """
+    identities = (partition.identity for partition in previous.partitions) if previous else ()
+    old_scales = dict(zip(identities, previous.weight_scales if previous else (), strict=True))
+    kept = {
+        index: old_scales[item.identity]
+        for index, item in enumerate(partitions)
+        if item.identity in old_scales
+    }
+    factor = next((scale / scales[index] for index, scale in kept.items()), 1.0)
+    if not 1 - 1e-12 <= factor <= MAX_WEIGHT_SCALE or not all(
+        math.isclose(scale, factor * scales[index], rel_tol=1e-12) for index, scale in kept.items()
+    ):
+        return None
+    return tuple(kept.get(index, factor * scale) for index, scale in enumerate(scales))
+
+
+def _list_retired_partitions(
+    partitions: Sequence[Partition], previous: Plan
+) -> list[tuple[Partition, float]] | None:
+    """Return None if subtracting them is no gain, or if a partition was imported again."""
+    current, retired = {partition.identity: partition for partition in partitions}, []
+    for old, scale in zip(previous.partitions, previous.weight_scales, strict=True):
+        if (new := current.get(old.identity)) is None:
+            retired.append((old, scale))
+        elif (new.block_list, new.negative_sampling_rate) != (
+            old.block_list,
+            old.negative_sampling_rate,
+        ):
+            return None
+    row_count = sum(partition.summary.row_count for partition, _ in retired)
+    return retired if 2 * row_count < previous.problem.row_count else None
+
+
+def _summarize_partitions(
+    partitions: Sequence[Partition],
+    weight_scales: Sequence[float],
+    loss: Loss,
+    class_labels: ClassLabels | None = None,
+) -> tuple[RowSummary, ClassLabels | None]:
+    """A classification needs class_labels unless the summaries have the stored weights."""
+    summaries = [partition.summary for partition in partitions]
+    class_labels = class_labels or find_partition_classes(partitions, loss)
+    for index, partition in enumerate(partitions):
+        if (rate := partition.negative_sampling_rate) != 1:
+            if class_labels is None:
+                raise InvalidInputError(
+                    "a negative sampling rate needs loss=logistic or loss=hinge"
+                )
+            summaries[index] = (
+                add_sampling_offset(partition.summary, rate)
+                if loss == "logistic"
+                else correct_summary(partition.summary, class_labels, rate)
+            )
+    return merge_summaries(map(scale_summary, summaries, weight_scales)), class_labels
+
+
+def _validate_warm_start(
+    options: JobOptions, specification: FeatureSpecification, previous: WeightIndex
+) -> None:
+    owner = f"the certified version of model {options.model!r}"
+    merge_specifications([(owner, previous.specification), ("warm start", specification)])
+    if options.loss != previous.objective.loss:
+        raise ConflictError(
+            f"warm start with loss={options.loss}, but {owner} has loss={previous.objective.loss}"
+        )
+    if options.features is not None and options.features < previous.feature_count:
+        raise ConflictError(
+            f"warm start with features={options.features}, but {owner} has {previous.feature_count}"
+        )

@@ -1,0 +1,105 @@
+"""The same rows must not enter a dataset or a job twice."""
+
+import gzip
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from dualgap import ReadOptions
+from dualgap.errors import ConflictError
+from dualgap.formats.tables import hashing
+from dualgap.ingest import parser_service
+from dualgap.ingest.parser_pool import ParserPool
+from tests.client.problems import write_partitions
+from tests.ingest.support import write_content
+
+
+def list_identities(partitions):
+    return [part.identity for part in partitions]
+
+
+def compress_file(path, modification_time):
+    compressed_path = path.with_suffix(".libsvm.gz")
+    compressed_path.write_bytes(gzip.compress(path.read_bytes(), mtime=modification_time))
+    return compressed_path
+
+
+@pytest.mark.parametrize("replaces_others", [False, True])
+def test_recompressed_copy_is_skipped(shared_client, tmp_path, unique_name, replaces_others):
+    paths = write_partitions(tmp_path, 2, row_count=20_000)
+    stored = shared_client.import_files(unique_name, paths[0]).added
+    for modification_time in (1, 2):
+        copies = [compress_file(path, modification_time) for path in paths]
+        result = shared_client.import_files(
+            unique_name, copies, expected_partitions=7, replace=replaces_others
+        )
+        assert (list_identities(result.skipped), result.others) == (list_identities(stored), ())
+        stored += result.added
+        assert len(stored) == 2 and list_identities(result.partitions) == list_identities(stored)
+        assert shared_client.get_dataset(unique_name).partitions == result.partitions
+
+
+def test_copies_within_one_import_count_once(shared_client, tmp_path, unique_name):
+    (path,) = write_partitions(tmp_path, 1)
+    shared_client.import_files(unique_name, path)
+    for modification_time in (1, 2):
+        shared_client.import_files(unique_name, [compress_file(path, modification_time), path])
+        assert len(shared_client.get_dataset(unique_name).partitions) == 1
+
+
+def test_copies_in_two_datasets_count_once(shared_client, tmp_path, unique_name):
+    (path,) = write_partitions(tmp_path, 1)
+    datasets = [f"{unique_name}-plain", f"{unique_name}-compressed"]
+    shared_client.import_files(datasets[0], path)
+    shared_client.import_files(datasets[1], compress_file(path, 1))
+    shared_client.train_model(unique_name, datasets)
+    assert shared_client.download_model(unique_name).metadata.row_count == 200
+
+
+def test_rows_with_two_sampling_rates_are_refused(shared_client, tmp_path, unique_name):
+    (path,) = write_partitions(tmp_path, 1)
+    datasets = [f"{unique_name}-complete", f"{unique_name}-sampled"]
+    shared_client.import_files(datasets[0], path)
+    shared_client.import_files(datasets[1], path, negative_sampling_rate=0.5)
+    with pytest.raises(ConflictError, match="negative_sampling_rate"):
+        shared_client.train_model(unique_name, datasets)
+    with pytest.raises(ConflictError, match="negative_sampling_rate"):
+        shared_client.import_files(datasets[1], compress_file(path, 1))
+
+
+def use_other_logarithms(monkeypatch):
+    async def parse_in_this_process(_, request):
+        for reply in parser_service._compute_replies(request):
+            yield reply
+
+    monkeypatch.setattr(ParserPool, "_stream_replies", parse_in_this_process)
+    other_numpy = SimpleNamespace(**vars(np))
+    other_numpy.log1p = lambda numbers: np.nextafter(np.log1p(numbers), 0)
+    monkeypatch.setattr(hashing, "np", other_numpy)
+
+
+def test_copy_is_skipped_on_a_cpu_with_other_logarithms(
+    shared_client, tmp_path, unique_name, monkeypatch
+):
+    content = b"label,count\n1,3\n0,5\n"
+    (tmp_path / "log.csv").write_bytes(content)
+    (tmp_path / "copy.csv.gz").write_bytes(gzip.compress(content))
+    (tmp_path / "other.csv").write_bytes(content.replace(b"5", b"6"))
+    options = ReadOptions(hashing_version=1, numeric_columns=("count",), numeric_transform="log")
+    stored = shared_client.import_files(unique_name, tmp_path / "log.csv", options).added
+    result = shared_client.import_files(
+        unique_name, [tmp_path / "copy.csv.gz", tmp_path / "other.csv"]
+    )
+    assert (list_identities(result.skipped), len(result.added)) == (list_identities(stored), 1)
+
+
+@pytest.mark.parametrize("name", ["log", "log.gz"])
+@pytest.mark.parametrize("content", [b"1 1:1\n0 2:1", b"label,site\n1,a\n0,b"])
+@pytest.mark.parametrize("ending", [b"", b"\n", b"\r", b"\r\n"])
+def test_partition_records_whether_its_last_line_ends(
+    shared_client, tmp_path, unique_name, name, content, ending
+):
+    path = write_content(tmp_path / name, content + ending)
+    (partition,) = shared_client.import_files(unique_name, path).added
+    assert partition.unterminated_length == (0 if ending else len(content.splitlines()[-1]))

@@ -1,0 +1,98 @@
+"""Starts, stops and damages the machines of an idle cluster in the simulator."""
+
+import asyncio
+import contextlib
+import errno
+import itertools
+import math
+from unittest import mock
+
+from dualgap.consensus.root_record import RootRecord
+from dualgap.consensus.stored_record import ROOT_KEY
+from dualgap.errors import ConflictError
+from dualgap.protocol import api
+from dualgap.runtime.retries import retry_unavailable
+from dualgap.storage.records import decode_record
+from tests.simulation.cluster import Cluster
+from tests.simulation.network import MemoryNetwork
+from tests.simulation.scenario import Scenario
+
+
+class Operator:
+    """Starts and stops the machines of an idle cluster. A commit drains or undrains its worker."""
+
+    def __init__(self, replica_count, server_count):
+        counts = {"server_count": server_count, "coordinator_count": 1, "worker_count": 1}
+        self.cluster = cluster = Cluster(Scenario(0, replica_count, **counts))
+        self.machines = list(cluster.machines.values())
+        self.servers = cluster.list_machines("server")
+        self.refusals = {}
+        self._network = MemoryNetwork(cluster.bus, cluster.scheduler.control_loop, "client")
+
+    def run_steps(self, steps):
+        self.cluster.scheduler.run_coroutine(asyncio.wait_for(steps(), 600))
+
+    async def start_machines(self, machines):
+        for machine in machines:
+
+            def record_refusal(task, machine=machine):
+                if task.cancelled():  # The simulation has ended.
+                    return
+                assert isinstance(task.exception(), ConflictError)
+                self.refusals[machine.node_id] = str(task.exception())
+                machine.begin_outage(loses_power=False)
+
+            machine._report_exit = record_refusal
+            self.refusals.pop(machine.node_id, None)
+            machine.end_outage()
+        await asyncio.sleep(15.0)
+
+    async def stop_machines(self, machines):
+        for machine in machines:
+            if machine.node:
+                machine.begin_outage(loses_power=False)
+        await asyncio.sleep(1.0)
+
+    async def send_request(self, request, timeout=math.inf):
+        return await retry_unavailable(
+            lambda: self._network.call("coordinator-0", request, 5.0), timeout
+        )
+
+    async def commit_drains(self, *states):
+        for is_draining in states:
+            await self.send_request(api.DrainNode("worker-0", is_draining))
+
+    def read_record(self):
+        return decode_record(self.cluster.metadata.read_value(ROOT_KEY), RootRecord)
+
+    def list_witness_ids(self):
+        return sorted(witness.node_id for witness in self.read_record().witnesses)
+
+    def list_other_machines(self, *excluded):
+        return [machine for machine in self.machines if machine not in excluded]
+
+    async def is_worker_drained(self):
+        status = await self.send_request(api.GetStatus(), 20.0)
+        return next(node.is_draining for node in status.nodes if node.node_id == "worker-0")
+
+
+def copy_disks(machines):
+    return {disk: disk.create_snapshot() for machine in machines for disk in machine.disks}
+
+
+def restore_disks(snapshots):
+    for disk, snapshot in snapshots.items():
+        disk.restore_snapshot(snapshot)
+
+
+def erase_disks(machine):
+    restore_disks({disk: {} for disk in machine.disks})
+
+
+@contextlib.contextmanager
+def make_disks_read_only(machine):
+    error = OSError(errno.EROFS, "Read-only file system")
+    with contextlib.ExitStack() as stack:
+        for disk, name in itertools.product(machine.disks, ["write_file", "delete_file"]):
+            stack.enter_context(mock.patch.object(disk, name, side_effect=error))
+        yield

@@ -1,0 +1,62 @@
+"""One failing or late worker does not fail a job, in the simulator."""
+
+import asyncio
+
+from dualgap.coordinator.state.term import Term
+from dualgap.errors import InternalError, UnavailableError
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from dualgap.worker.job import WorkerJob
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+
+
+def create_simulation():
+    partitions = ("p2", "large")
+    return Simulation(
+        Scenario(0, worker_count=4, activities=(), initial_partitions=partitions, read_seconds=50.0)
+    )
+
+
+async def run_job(simulation, job_id, **options):
+    states = simulation.history.states
+    await wait_until(lambda: states[-1].datasets)
+    request = api.SubmitJob(JobOptions(job_id, "model", ("window",), **options))
+    await simulation.client.send_change(request)
+    await wait_until(lambda: not states[-1].find_job(job_id).is_active)
+    assert states[-1].find_job(job_id).state == "certified"
+
+
+def test_worker_whose_loads_fail_is_evicted(monkeypatch):
+    simulation, load_blocks = create_simulation(), WorkerJob.load_blocks
+
+    async def load_or_fail(job, request):
+        if asyncio.get_running_loop().name == "worker-0":
+            raise InternalError("can't start new thread")
+        await asyncio.sleep(1.0)
+        return await load_blocks(job, request)
+
+    monkeypatch.setattr(WorkerJob, "load_blocks", load_or_fail)
+    monkeypatch.setattr(Term, "get_tick_seconds", lambda _: 0.33)  # As with 500 nodes.
+    simulation.run_scenario(lambda: run_job(simulation, "cold", gap=0.01))
+
+
+def test_load_of_retired_blocks_fails_after_the_statistics(monkeypatch):
+    simulation, load_blocks, late_requests = create_simulation(), WorkerJob.load_blocks, []
+    states = simulation.history.states
+
+    async def load_or_fail(job, request):
+        if not late_requests and any(block.is_retired for block in request.blocks):
+            late_requests.append(request)
+            await wait_until(lambda: states[-1].find_job("warm").round_count)
+            raise UnavailableError("the connection was closed")
+        return await load_blocks(job, request)
+
+    async def run_jobs():
+        await run_job(simulation, "cold", gap=0.01)
+        await simulation.client.send_change(api.DeleteDataset("window", ("p2",)))
+        await run_job(simulation, "warm", gap=1e-7, warm_start=True)
+
+    monkeypatch.setattr(WorkerJob, "load_blocks", load_or_fail)
+    simulation.run_scenario(run_jobs)
+    assert late_requests

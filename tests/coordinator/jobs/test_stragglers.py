@@ -1,0 +1,309 @@
+"""Slow workers and servers in the simulator, which audits every version. All times are virtual."""
+
+import asyncio
+
+import pytest
+
+from dualgap.coordinator.jobs.worker_pool import WorkerPool
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from dualgap.scheduling.throughput import IDLE_ROUNDS
+from dualgap.training.messages import ResendUpdate, RunAttempt
+from dualgap.worker.job import WorkerJob
+from tests.simulation.loop import ProcessLoop
+from tests.simulation.network import LOST
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+
+WORKER_COUNT = 8
+CONSTANTS = {
+    "solver.controller.rules._MAX_PASS_COUNT": 1,
+    "solver.local.block_scanner._MIN_GROUP_ROWS": 1,
+    "solver.local.pass_runner.MIN_CALL_ROWS": 8,
+    "training.planning.MIN_SHARD_FEATURES": 4,
+}
+
+
+class Experiment:
+    """calls holds (address, request, reply) for each answered call."""
+
+    def __init__(self, monkeypatch, seed=0):
+        options = {"activities": (), "initial_partitions": ("large",), "read_seconds": 50.0}
+        scenario = Scenario(seed, worker_count=WORKER_COUNT, constants=CONSTANTS, **options)
+        self.simulation = Simulation(scenario)
+        self.cluster, self.states = self.simulation.cluster, self.simulation.history.states
+        self.calls, self.evicted_ids = [], []
+        self.cluster.bus.reply_observers.append(lambda *call: self.calls.append(call))
+        evict_worker = WorkerPool._evict_worker
+
+        def record_eviction(pool, worker_id, reason):
+            self.evicted_ids.append(worker_id)
+            evict_worker(pool, worker_id, reason)
+
+        monkeypatch.setattr(WorkerPool, "_evict_worker", record_eviction)
+
+    async def run_job(self, name, gap=0.002):
+        """Return the rounds of a certified job."""
+        await wait_until(lambda: self.states[-1].datasets)
+        await asyncio.sleep(3.0)
+        self.calls.clear()
+        options = JobOptions(name, name, ("window",), gap=gap)
+        await self.simulation.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: self.states[-1].find_job(name).state == "certified")
+        return self.states[-1].list_rounds(self.states[-1].find_job(name))
+
+    def list_attempts(self, worker_id):
+        return [
+            (request, reply)
+            for address, request, reply in self.calls
+            if address == worker_id and isinstance(request, RunAttempt)
+        ]
+
+    def slow_down_worker(self, is_slow, factor=25):
+        """is_slow receives the number of committed rounds."""
+
+        def set_speed(source, target, name):
+            if (target, name) == ("worker-0", "RunAttempt"):
+                round_count = self.states[-1].jobs[-1].round_count
+                self.cluster.machines[target].loop.slowdown_factor = (
+                    factor if is_slow(round_count) else 1
+                )
+
+        self.cluster.bus.send_observers.append(set_speed)
+
+
+@pytest.fixture
+def experiment(monkeypatch):
+    return Experiment(monkeypatch)
+
+
+def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
+    async def start_late(job, *arguments):
+        """A simulated thread runs at once, so the time limit must arrive before it starts."""
+        await asyncio.sleep(1.35 * (asyncio.get_running_loop().name == "worker-0"))
+        return await run_attempt(job, *arguments)
+
+    async def run_jobs():
+        await experiment.run_job("first")
+        (request, ready), *_ = experiment.list_attempts("worker-0")
+        assert request.phase == "statistics"
+        assert 0 < len(ready.evaluated_block_ids) < len(request.groups[0].block_ids)
+        rounds = await experiment.run_job("second", gap=0.05)
+        assert [record.included_workers for record in rounds[:2]] == [WORKER_COUNT - 1] * 2
+
+    run_attempt = WorkerJob._run_attempt
+    monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
+    monkeypatch.setattr("dualgap.worker.attempt_control.MIN_PASS_FRACTION", 0.001)
+    experiment.slow_down_worker(lambda _: True, factor=20)
+    experiment.simulation.run_scenario(run_jobs)
+    assert not experiment.evicted_ids
+
+
+def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experiment):
+    async def run_job():
+        await experiment.run_job("job", gap=1e-6)
+        attempts = {
+            request.round: (request, ready)
+            for request, ready in experiment.list_attempts("worker-0")
+        }
+        assert 0 < attempts[4][1].completed_fraction < 1 == attempts[5][1].completed_fraction
+        assert attempts[3][1].evaluated_block_ids == attempts[5][1].evaluated_block_ids
+
+    experiment.slow_down_worker(lambda round_count: round_count == 3)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids
+
+
+class KnownDelayError(Exception):
+    """The only failure that an xfail accepts, so that it hides no violation."""
+
+
+def is_straggler_interrupted(factor, seed=0):
+    """Slow down worker-0 in a job's last evaluation. Tell whether other workers complete it."""
+    outcomes = []
+
+    async def run_jobs():
+        last_round = len(await experiment.run_job("first"))
+        experiment.slow_down_worker(lambda round_count: round_count >= last_round, factor)
+        await experiment.run_job("second")
+        request, ready = experiment.list_attempts("worker-0")[-1]
+        *_, last_request = (call for _, call, _ in experiment.calls if isinstance(call, RunAttempt))
+        assert last_request.phase == "evaluation"
+        outcomes.append(ready.completed_fraction < 1)
+        assert last_request.attempt_id > request.attempt_id or not outcomes[0]
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        experiment = Experiment(monkeypatch, seed)
+        experiment.simulation.run_scenario(run_jobs)
+    return outcomes[0]
+
+
+def test_certificate_does_not_wait_for_a_straggler(monkeypatch):
+    def draw_at_least_lower_quartile(loop):
+        """A slow worker's duration is uniform from 0, and a short one precedes the time limit."""
+        quartile_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 4
+        return max(draw_seconds(loop), quartile_seconds if loop.slowdown_factor > 1 else 0)
+
+    draw_seconds = ProcessLoop._draw_blocking_seconds
+    monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_at_least_lower_quartile)
+    assert [seed for seed in range(48) if not is_straggler_interrupted(60, seed)] == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownDelayError,
+    reason="a straggler may delay an evaluation by up to one round before it is interrupted",
+)
+def test_certificate_never_waits_for_a_moderate_straggler():
+    for seed in range(50):
+        if not is_straggler_interrupted(25, seed):
+            raise KnownDelayError(f"the evaluation waited for the straggler with {seed=}")
+
+
+@pytest.mark.parametrize("factor", [25, 60])
+def test_certificate_does_not_wait_beyond_the_time_limit(monkeypatch, factor):
+    def draw_mean_if_slow(loop):
+        """After a short random duration, the straggler's pass would precede its time limit."""
+        mean_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 2
+        return mean_seconds if loop.slowdown_factor > 1 else draw_seconds(loop)
+
+    draw_seconds = ProcessLoop._draw_blocking_seconds
+    monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
+    assert is_straggler_interrupted(factor)
+
+
+def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
+    def slow_down_workers(source, target, name):
+        if name == "RunAttempt" and experiment.states[-1].jobs[-1].round_count == 3:
+            experiment.cluster.machines[target].loop.slowdown_factor = 300
+
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=0.01)
+        assert (
+            rounds[3].elapsed_seconds - rounds[2].elapsed_seconds > 2 * rounds[2].deadline_seconds
+        )
+
+    experiment.cluster.bus.send_observers.append(slow_down_workers)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids
+
+
+@pytest.mark.parametrize("message", ["PullModel", "PushUpdate", "SumUpdates", "ApplyStep"])
+def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
+    paused = []
+
+    def pause_server(source, target, name):
+        if name == message and not paused and experiment.states[-1].jobs[-1].round_count == 2:
+            paused.append(experiment.cluster.machines[target].loop)
+            paused[0].pause_count += 1
+
+    async def run_job():
+        rounds = await experiment.run_job("job")
+        paused[0].resume_process()
+        assert rounds[2].included_workers == WORKER_COUNT
+        assert [request.round for request, _ in experiment.list_attempts("worker-0")].count(3) == 1
+        assert any(isinstance(request, ResendUpdate) for _, request, _ in experiment.calls)
+
+    experiment.cluster.bus.send_observers.append(pause_server)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids
+
+
+def test_workers_pull_each_model_once_during_its_commit(experiment):
+    names = []
+    experiment.cluster.bus.send_observers.append(lambda source, target, name: names.append(name))
+    experiment.simulation.run_scenario(lambda: experiment.run_job("job"))
+    assert names.count("PullModel") == names.count("PushUpdate") > 0
+    assert "PullParts" not in names
+
+
+def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):
+    """The others have finished, and the leader has not yet declared the server absent."""
+    paused = []
+
+    def pause_server(source, target, name):
+        is_due = (source, name) == ("worker-0", "PushUpdate") and not paused
+        if is_due and experiment.states[-1].jobs[-1].round_count == 2:
+            paused.append(experiment.cluster.machines[target].loop)
+            experiment.cluster.scheduler.control_loop.call_later(
+                0.15, setattr, paused[0], "pause_count", 1
+            )
+            return 0.2
+        return 0
+
+    async def run_job():
+        rounds = await experiment.run_job("job")
+        paused[0].resume_process()
+        assert [record.included_workers for record in rounds[2:4]] == [WORKER_COUNT] * 2
+
+    experiment.cluster.bus.rules.append(pause_server)
+    experiment.simulation.run_scenario(run_job)
+
+
+def count_workers_after_missed_attempt(experiment, delay, job_count):
+    """Return included_workers of all rounds. The fourth RunAttempt of worker-0 has the delay."""
+    counts = []
+
+    def delay_announcement(source, target, name):
+        is_delayed = (target, name) == ("worker-0", "RunAttempt") and not counts
+        return delay if is_delayed and experiment.states[-1].jobs[-1].round_count == 3 else 0
+
+    async def run_jobs():
+        for index in range(job_count):
+            rounds = await experiment.run_job(f"job-{index}", gap=1e-6)
+            counts.extend(record.included_workers for record in rounds)
+
+    experiment.cluster.bus.rules.append(delay_announcement)
+    experiment.simulation.run_scenario(run_jobs)
+    return counts
+
+
+@pytest.mark.parametrize("delay", [5.0, LOST], ids=["delayed", "dropped"])
+def test_worker_that_misses_an_attempt_loses_its_share_until_a_probe(
+    experiment, monkeypatch, delay
+):
+    # Half of all losses would also reset the connection, which is a failed call and not a miss.
+    monkeypatch.setattr(experiment.cluster.bus, "reset_call", lambda *arguments: None)
+    counts = count_workers_after_missed_attempt(experiment, delay, job_count=3)
+    assert counts[2:4] == [WORKER_COUNT, WORKER_COUNT - 1]
+    assert counts[5:9] == [WORKER_COUNT - 1] * 4
+    assert WORKER_COUNT in counts[9 : 9 + IDLE_ROUNDS * (WORKER_COUNT - 1)]
+    assert not experiment.evicted_ids
+
+
+def test_worker_that_misses_an_attempt_gets_a_probe_within_the_job(experiment):
+    counts = count_workers_after_missed_attempt(experiment, 5.0, job_count=1)
+    assert counts[5:9] == [WORKER_COUNT - 1] * 4
+    assert WORKER_COUNT in counts[9:]
+
+
+def test_new_leader_knows_the_slow_worker(experiment):
+    async def run_jobs():
+        await experiment.run_job("first", gap=0.05)
+        (leader,) = experiment.cluster.list_leaders()
+        await asyncio.sleep(1.0)
+        leader.begin_outage(loses_power=False)
+        await wait_until(experiment.cluster.list_leaders)
+        leader.end_outage()
+        rounds = await experiment.run_job("second", gap=0.05)
+        assert rounds[0].included_workers == WORKER_COUNT - 1
+        assert rounds[0].elapsed_seconds < 0.5
+
+    experiment.cluster.bus.rules.append(
+        lambda source, target, name: 5.0 * ((target, name) == ("worker-0", "RunAttempt"))
+    )
+    experiment.simulation.run_scenario(run_jobs)
+
+
+def test_others_load_the_blocks_of_a_silent_worker_while_the_attempt_waits(experiment):
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=0.05)
+        assert rounds[0].included_workers == WORKER_COUNT - 1
+        assert rounds[1].phase_seconds["assign"] < 0.01
+
+    def delay_message(source, target, name):
+        is_silent = (target, name) == ("worker-0", "RunAttempt")
+        return 5.0 if is_silent else 0.3 * (name == "LoadBlocks")
+
+    experiment.cluster.bus.rules.append(delay_message)
+    experiment.simulation.run_scenario(run_job)

@@ -1,0 +1,95 @@
+"""Which absent nodes a leader knows, in the simulator."""
+
+import asyncio
+import functools
+
+import pytest
+
+from dualgap.node.context import NodeContext
+from dualgap.protocol import api
+from tests.simulation import cluster as simulated_cluster
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+
+SHORT_EXPIRY = {
+    "coordinator.state.node_registry.DRAINED_EXPIRY_SECONDS": 10.0,
+    "coordinator.state.node_registry.ABSENT_EXPIRY_SECONDS": 40.0,
+}
+
+
+@pytest.fixture
+def simulation(monkeypatch, tmp_path):
+    create_context = functools.partial(NodeContext, import_directory=tmp_path)
+    monkeypatch.setattr(simulated_cluster, "NodeContext", create_context)
+    return Simulation(
+        Scenario(0, server_count=4, activities=(), read_seconds=50.0, constants=SHORT_EXPIRY)
+    )
+
+
+async def list_absent_nodes(simulation):
+    status = await simulation.client.send_request(api.GetStatus())
+    return [node.node_id for node in status.nodes if not node.is_live]
+
+
+def restart_leader(cluster):
+    (leader,) = cluster.list_leaders()
+    leader.begin_outage(loses_power=False)
+    leader.end_outage()
+
+
+def test_new_leader_lists_every_worker_that_may_hold_files(simulation):
+    """An import on workers would otherwise omit their files without an error."""
+    cluster = simulation.cluster
+
+    async def stop_worker_and_leader():
+        await asyncio.sleep(2.0)
+        cluster.machines["worker-1"].begin_outage(loses_power=False)
+        restart_leader(cluster)
+        status = await simulation.client.send_request(api.GetStatus())
+        assert sum(node.role == "worker" for node in status.nodes) == 3
+        await asyncio.sleep(5.0)
+        assert await list_absent_nodes(simulation) == ["worker-1"]
+
+    simulation.run_scenario(stop_worker_and_leader)
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_absent_nodes_expire_and_can_return(simulation, changes_leader):
+    cluster, node_ids = simulation.cluster, ["server-3", "worker-1", "worker-2"]
+
+    def count_registrations():
+        return len(cluster.metadata.list_values("nodes/"))
+
+    async def stop_nodes():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        for node_id in node_ids[:2]:
+            await simulation.client.send_change(api.DrainNode(node_id))
+        for node_id in node_ids:
+            cluster.machines[node_id].begin_outage(loses_power=False)
+        if changes_leader:
+            restart_leader(cluster)
+        for seconds, expected_ids in ((7.0, node_ids), (18.0, ["worker-2"]), (30.0, [])):
+            await asyncio.sleep(seconds)
+            assert await list_absent_nodes(simulation) == expected_ids
+        assert count_registrations() == len(cluster.machines) - len(node_ids)
+        for node_id in node_ids:
+            cluster.machines[node_id].end_outage()
+        await asyncio.sleep(2.0)
+        status = await simulation.client.send_request(api.GetStatus())
+        assert sum(node.is_live for node in status.nodes) == len(cluster.machines)
+        assert count_registrations() == len(cluster.machines)
+
+    simulation.run_scenario(stop_nodes)
+
+
+def test_new_leader_lists_an_absent_worker_without_files():
+    simulation = Simulation(Scenario(0, activities=()))
+
+    async def stop_worker_and_leader():
+        await asyncio.sleep(3.0)
+        simulation.cluster.machines["worker-1"].begin_outage(loses_power=False)
+        restart_leader(simulation.cluster)
+        await asyncio.sleep(5.0)
+        assert await list_absent_nodes(simulation) == ["worker-1"]
+
+    simulation.run_scenario(stop_worker_and_leader)

@@ -1,0 +1,45 @@
+# Input of `promtool test rules`, for the rules that combine several series.
+rule_files: [../../../examples/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'dualgap_leader_reachable{instance="a"}', values: 0x20}
+      - {series: 'dualgap_leader_reachable{instance="b"}', values: 1x9 0x10}
+      - {series: 'dualgap_nodes{instance="a",role="worker",state="absent"}', values: 3x20}
+      - {series: 'dualgap_nodes{instance="a",role="worker",state="available"}', values: 7x20}
+      - {series: 'dualgap_nodes{instance="a",role="worker",state="draining"}', values: 90x20}
+      - {series: 'dualgap_version_reads_total{instance="a",result="ok"}', values: 0+90x20}
+      - {series: 'dualgap_version_reads_total{instance="a",result="refused"}', values: 0+10x20}
+      - {series: 'dualgap_version_reads_total{instance="b",result="refused"}', values: 0x20}
+      - {series: 'dualgap_job_commit_age_seconds{instance="a",model="queued"}', values: 900+60x40}
+      - {series: 'dualgap_job_commit_age_seconds{instance="a",model="running"}', values: 0x19 0+60x20}
+      - {series: 'dualgap_nodes{instance="a",role="metadata",state="absent"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {alertname: DualgapMetadataNodeAbsent, eval_time: 9m, exp_alerts: []}
+      - alertname: DualgapMetadataNodeAbsent
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, role: metadata, state: absent}
+            exp_annotations: {summary: "1 metadata nodes do not answer. Restart them before the quorum is lost."}
+      - {alertname: DualgapNoLeader, eval_time: 5m, exp_alerts: []}
+      - alertname: DualgapNoLeader
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The cluster has no leader, so no round commits."}
+      - alertname: DualgapWorkersAbsent
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, role: worker}
+            exp_annotations: {summary: "30% of the workers send no heartbeat."}
+      - alertname: DualgapReadsRefused
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a refuses 10% of version reads."}
+      - {alertname: DualgapTrainingStalled, eval_time: 19m, exp_alerts: []}
+      - alertname: DualgapTrainingStalled
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No active job has committed a round for 20m 0s."}

@@ -1,0 +1,63 @@
+"""The product and the Java example both compute the features of examples/hashing_cases.json."""
+
+import json
+import subprocess
+from datetime import date, datetime, time
+from decimal import Decimal
+from pathlib import Path
+from uuid import UUID
+
+import msgspec
+import numpy as np
+import pytest
+
+from dualgap import predict_row, predict_table
+from dualgap.schema.specification import FeatureSpecification
+from tests.formats.comparison import create_model
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
+CASE_PATH = EXAMPLE_DIRECTORY / "hashing_cases.json"
+JAVA_LIBRARIES = "/usr/share/java/lz4-java.jar:/usr/share/java/gson.jar"
+CELL_DECODERS = {
+    "$binary": bytes.fromhex,
+    "$uuid": UUID,
+    "$decimal": Decimal,
+    "$float": float,
+    "$timestamp": datetime.fromisoformat,
+    "$date": date.fromisoformat,
+    "$time": time.fromisoformat,
+}
+
+
+def decode_cell(entries):
+    tag = next(iter(entries), None)
+    return CELL_DECODERS[tag](entries[tag]) if tag in CELL_DECODERS else entries
+
+
+SUITES = json.loads(CASE_PATH.read_bytes(), object_hook=decode_cell)["suites"]
+
+
+@pytest.mark.parametrize("suite", SUITES)
+def test_product_computes_the_features(suite):
+    specification = msgspec.convert(suite["specification"], FeatureSpecification)
+    hashing = specification.hashing
+    weights = np.random.default_rng(0).uniform(1, 2, hashing.modulus)
+    model = create_model(weights, "squared", specification)
+    names = [*hashing.numeric_columns, *hashing.categorical_columns, *sum(hashing.crosses, ())]
+    for case in suite["cases"]:
+        row = dict.fromkeys(names) | case["row"]
+        margin = sum(weights[int(index)] * value for index, value in case["features"].items())
+        expected = pytest.approx(model.intercept + margin, rel=1e-12)
+        assert predict_row(row, model) == expected, case
+        assert predict_table({name: [row[name]] for name in row}, model)[0] == expected, case
+
+
+def test_java_example_computes_the_features(tmp_path):
+    sources = EXAMPLE_DIRECTORY / "FeatureHasher.java", Path(__file__).parent / "PrintFeatures.java"
+    options = "-classpath", f"{JAVA_LIBRARIES}:{tmp_path}"
+    subprocess.run(["javac", *options, "-d", tmp_path, *sources], check=True)
+    lines = subprocess.check_output(["java", *options, "PrintFeatures", CASE_PATH]).splitlines()
+    cases = [case for suite in SUITES for case in suite["cases"]]
+    for case, line in zip(cases, lines, strict=True):
+        features = {index: value for index, value in json.loads(line).items() if value}
+        assert features == pytest.approx(case["features"], rel=1e-12), case

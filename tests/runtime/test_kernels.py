@@ -1,0 +1,67 @@
+"""The cache of compiled kernels."""
+
+import subprocess
+import sys
+
+import pytest
+
+CALLEE = """
+from dualgap.runtime.kernels import compile_kernel
+
+@compile_kernel()
+def get_value():
+    return {value}
+"""
+CALLER = """
+from dualgap.runtime.kernels import compile_kernel
+from example.callee import get_value
+
+@compile_kernel()
+def forward_value():
+    return get_value()
+
+print(forward_value(), "cached" if forward_value.stats.cache_hits else "compiled")
+"""
+
+
+@pytest.fixture
+def run_caller(tmp_path, monkeypatch):
+    monkeypatch.delenv("NUMBA_CACHE_DIR", raising=False)
+    package_directory = tmp_path / "example"
+    package_directory.mkdir()
+    (package_directory / "caller.py").write_text(CALLER)
+
+    def run_caller(value, setup="pass"):
+        (package_directory / "callee.py").write_text(CALLEE.format(value=value))
+        program = f"import sys; sys.path.append({str(tmp_path)!r}); {setup}; import example.caller"
+        return subprocess.check_output([sys.executable, "-c", program], text=True).strip()
+
+    return run_caller
+
+
+def test_cached_kernel_is_recompiled_when_a_callee_in_another_file_changes(run_caller):
+    assert [run_caller(1), run_caller(1)] == ["1 compiled", "1 cached"]
+    assert run_caller(22) == "22 compiled"
+
+
+def test_interrupted_cache_write_does_not_revive_old_code(run_caller):
+    """As on a full disk, there is space for an index but not for the code."""
+    assert run_caller(1) == "1 compiled"
+    limit_file_size = "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (3000, 3000))"
+    assert run_caller(22, f"sys.dont_write_bytecode = True; {limit_file_size}") == "22 compiled"
+    assert [run_caller(22), run_caller(22)] == ["22 compiled", "22 cached"]
+
+
+def test_cache_files_that_a_power_loss_emptied_are_replaced(run_caller, tmp_path):
+    run_caller(1)
+    for path in tmp_path.rglob("*.nbc"):
+        path.write_bytes(b"")
+    assert [run_caller(1), run_caller(1)] == ["1 compiled", "1 cached"]
+
+
+def test_kernels_run_without_a_writable_cache_directory(run_caller, tmp_path, monkeypatch):
+    regular_file = tmp_path / "example" / "__pycache__"
+    regular_file.touch()
+    for name in ("NUMBA_CACHE_DIR", "XDG_CACHE_HOME"):
+        monkeypatch.setenv(name, str(regular_file))
+    assert run_caller(1) == "1 compiled"
