@@ -118,8 +118,10 @@ class KnownDelayError(Exception):
     """The only failure that an xfail accepts, so that it hides no violation."""
 
 
-def is_straggler_interrupted(factor, seed=0):
-    """Slow down worker-0 in a job's last evaluation. Tell whether other workers complete it."""
+def run_straggler_evaluation(factor, seed=0):
+    """Slow down worker-0 in a job's last evaluation. Return whether it was "awaited", was
+    "interrupted" by its time limit, or was "omitted" by an attempt that closed before its report.
+    """
     outcomes = []
 
     async def run_jobs():
@@ -127,10 +129,14 @@ def is_straggler_interrupted(factor, seed=0):
         experiment.slow_down_worker(lambda round_count: round_count >= last_round, factor)
         await experiment.run_job("second")
         request, ready = experiment.list_attempts("worker-0")[-1]
-        *_, last_request = (call for _, call, _ in experiment.calls if isinstance(call, RunAttempt))
-        assert last_request.phase == "evaluation"
-        outcomes.append(ready.completed_fraction < 1)
-        assert last_request.attempt_id > request.attempt_id or not outcomes[0]
+        requests = [call for _, call, _ in experiment.calls if isinstance(call, RunAttempt)]
+        assert requests[-1].phase == "evaluation"
+        if request.phase == "evaluation":
+            outcomes.append("interrupted" if ready.completed_fraction < 1 else "awaited")
+        else:
+            request = next(call for call in requests if call.round == requests[-1].round)
+            outcomes.append("omitted")
+        assert requests[-1].attempt_id > request.attempt_id or outcomes[0] == "awaited"
 
     with pytest.MonkeyPatch.context() as monkeypatch:
         experiment = Experiment(monkeypatch, seed)
@@ -146,7 +152,9 @@ def test_certificate_does_not_wait_for_a_straggler(monkeypatch):
 
     draw_seconds = ProcessLoop._draw_blocking_seconds
     monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_at_least_lower_quartile)
-    assert [seed for seed in range(48) if not is_straggler_interrupted(60, seed)] == []
+    outcomes = [run_straggler_evaluation(60, seed) for seed in range(48)]
+    # Two durations near their maximum can outlast the attempt, in about one of 350 seeds.
+    assert "awaited" not in outcomes and outcomes.count("omitted") <= 1
 
 
 @pytest.mark.xfail(
@@ -156,7 +164,7 @@ def test_certificate_does_not_wait_for_a_straggler(monkeypatch):
 )
 def test_certificate_never_waits_for_a_moderate_straggler():
     for seed in range(50):
-        if not is_straggler_interrupted(25, seed):
+        if run_straggler_evaluation(25, seed) == "awaited":
             raise KnownDelayError(f"the evaluation waited for the straggler with {seed=}")
 
 
@@ -169,7 +177,7 @@ def test_certificate_does_not_wait_beyond_the_time_limit(monkeypatch, factor):
 
     draw_seconds = ProcessLoop._draw_blocking_seconds
     monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
-    assert is_straggler_interrupted(factor)
+    assert run_straggler_evaluation(factor) == "interrupted"
 
 
 def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
