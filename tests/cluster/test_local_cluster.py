@@ -134,6 +134,13 @@ def test_paused_and_restarted_nodes_exit_when_their_owner_is_killed():
         wait_until(lambda: not cluster.directory.exists(), timeout=60)
 
 
+def test_start_error_names_the_cause_while_another_node_prints_its_traceback(tmp_path):
+    (tmp_path / "logs").mkdir()
+    output = "node server-0 failed: wrong disk\nTraceback (most recent call last):\n"
+    (tmp_path / "logs" / "launcher.log").write_text(output)
+    assert "wrong disk" in str(LocalCluster(tmp_path)._create_start_error("a node has exited"))
+
+
 def test_failed_start_names_the_cause_and_leaves_no_process(tmp_path):
     (tmp_path / "server-0").mkdir()
     (tmp_path / "server-0" / "node.json").write_text('{"format_version": 99}')

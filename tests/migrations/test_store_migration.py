@@ -195,3 +195,29 @@ def test_root_of_an_earlier_release_survives_its_server_after_the_first_start():
         assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(replace_disk)
+
+
+def test_root_that_is_lost_before_the_migration_has_a_remedy():
+    """Releases 0.1.0 and 0.2.0 stored the root on one server only."""
+    operator = Operator(1, 2)
+    server, other_server = operator.servers
+
+    async def replace_disk():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines([other_server])
+        await operator.commit_drains(True)
+        await stop_as_earlier_release(operator, has_witness_records=False)
+        disks = copy_disks([server])
+        erase_disks(server)
+        await operator.start_machines(operator.list_other_machines(server))
+        await operator.send_request(api.DeclareServerLost(server.node_id))
+        await operator.start_machines([server])
+        with pytest.raises(UnavailableError, match=r"no server has Root.*create a new cluster"):
+            await operator.send_request(api.ListDatasets(), 20.0)
+        await operator.stop_machines([server])
+        restore_disks(disks)  # The declaration has destroyed nothing.
+        await operator.send_request(api.DeclareServerLost(server.node_id), 20.0)
+        await operator.start_machines([server])
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(replace_disk)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -337,9 +338,10 @@ class LocalCluster:
             raise UnavailableError(failures.splitlines()[0])
 
     def _create_start_error(self, cause: str) -> UnavailableError:
-        """Quote the last line of standard error, because temporary logs are about to be deleted."""
+        """Quote the last failure or line of the log, because a temporary one will be deleted."""
         output = (self._log_directory / LAUNCHER_LOG_FILE).read_bytes()[self._launcher_log_offset :]
-        lines = output.decode(errors="replace").splitlines()
+        text = output.decode(errors="replace")  # Another node may be printing its traceback.
+        lines = re.findall(r"node \S+ failed: .*", text) or text.splitlines()
         return UnavailableError("; ".join([cause, *lines[-1:], f"logs: {self._log_directory}"]))
 
 

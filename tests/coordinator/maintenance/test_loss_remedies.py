@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from dualgap.consensus.witness_record_file import SLOT_NAMES
+from dualgap.consensus.witness_record_file import SLOT_NAMES, WitnessRecordFile
 from dualgap.coordinator.state import node_registry
 from dualgap.errors import LostRecordError, UnavailableError
 from dualgap.protocol import api
@@ -230,6 +230,31 @@ def test_server_without_replicas_starts_with_an_old_witness_record_that_has_a_ca
             await operator.start_machines([server])
             assert not operator.refusals
             await operator.stop_machines([server])
+
+    operator.run_steps(restart_server)
+
+
+@pytest.mark.parametrize("slot_name", SLOT_NAMES)
+def test_lagging_server_with_a_corrupt_witness_record_starts_or_has_a_remedy(slot_name):
+    """Without its newest record it equals an old copy, and so needs a declaration."""
+    operator = Operator(1, 2)
+    server = operator.servers[1]
+
+    async def restart_server():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True)
+        await operator.stop_machines([server])
+        state = WitnessRecordFile(server.disks[0]).load_state()
+        server.disks[0].corrupt_byte(slot_name, 0)
+        is_newest = WitnessRecordFile(server.disks[0]).load_state() != state
+        await operator.start_machines([server])
+        assert bool(operator.refusals) == is_newest
+        if is_newest:
+            assert "declare-lost server-1" in operator.refusals[server.node_id]
+            await operator.send_request(api.DeclareServerLost(server.node_id))
+            await operator.start_machines([server])
+        assert (await operator.send_request(api.GetStatus())).missing_blob_count == 0
+        assert not operator.refusals and len(operator.list_witness_ids()) == 2
 
     operator.run_steps(restart_server)
 

@@ -68,7 +68,10 @@ class StateReader:
             if await self._is_record_expected(digest, record_type):
                 raise LostRecordError(message)
         if record_type is Root:
-            message += ": if a backup was restored, repeat that with all servers and metadata nodes"
+            message += (
+                ": if a backup was restored, repeat that with all servers and metadata nodes. If "
+                "all its replicas are lost, restore a backup or create a new cluster"
+            )
         raise UnavailableError(message)
 
     async def _read_cached_record(self, digest: Digest, record_type: type[Record]) -> Record:
