@@ -5,6 +5,7 @@ import pytest
 
 from dualgap import Client
 from dualgap.errors import InvalidInputError
+from dualgap.rows.feature_sketch import sketch_features
 from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.mixed_cluster import MixedCluster
 from tests.compatibility.releases import RELEASE_COMMITS, extract_release
@@ -53,6 +54,8 @@ def test_stored_rows_count_once_after_an_upgrade(tmp_path, cache, release):
         client.accept_overlap("copies")
         assert count_trained_rows("copies") == 1000
         assert count_trained_rows("matrices") == 300
+        for partition in client.get_dataset("matrices").partitions:
+            assert partition.summary.feature_sketch == sketch_features(np.zeros(1, np.int32))
         for dataset in "snapshots", "overlap":
             with pytest.raises(InvalidInputError, match="would count twice"):
                 count_trained_rows(dataset)

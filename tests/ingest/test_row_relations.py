@@ -209,8 +209,8 @@ def test_partition_of_an_earlier_release_gets_the_same_relations(store, monkeypa
     monkeypatch.setattr(row_identities, "BATCH_BYTE_COUNT", 200)
     written = store.write_partition("a", LOG)
     store.blobs[written.block_list] = replace(store.blobs[written.block_list], row_digests=())
-    identity = asyncio.run(row_identities.compute_row_identity(store, SPECIFICATION, written))
-    assert identity == written.row_identity
+    sketches = asyncio.run(row_identities.sketch_partition(store, SPECIFICATION, written))
+    assert sketches == (written.row_identity, written.summary.feature_sketch)
     new = [store.write_partition("b", LOG[:count]) for count in (250, 555)]
     assert store.find_copies([written], new).prefixes == {1: 0, 2: 0}
 

@@ -75,6 +75,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         names = ", ".join(partition.name for partition in result.missing)
         print_message(f"kept {len(result.missing)} partitions whose files are missing: {names}")
     fields |= {
+        "distinct_feature_count": result.distinct_feature_count,
+        "collision_rate": result.collision_rate,
         "added_partition_count": len(result.added),
         "added_row_count": sum(partition.summary.row_count for partition in result.added),
         "invalid_row_count": sum(partition.invalid_row_count for partition in result.added),

@@ -1,4 +1,4 @@
-"""Stores the row identities of the partitions that releases before 0.4.0 imported."""
+"""Stores the row identities and feature sketches of the partitions of releases before 0.4.0."""
 
 import asyncio
 import logging
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import LostRecordError, MissingBlobError, NotFoundError, UnavailableError
-from dualgap.migrations.row_identities import READ_TIMEOUT, compute_row_identity
+from dualgap.migrations.row_identities import READ_TIMEOUT, sketch_partition
 from dualgap.protocol.api import MAX_WAIT_SECONDS
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.rows.row_identity import RowIdentity
@@ -19,6 +19,8 @@ from dualgap.storage.digests import Digest
 logger = logging.getLogger(__name__)
 # A new leader repeats the work since the last commit.
 ROWS_PER_COMMIT = 10**8
+# The row identity and the feature sketch for the digest of each block list.
+Identities = dict[Digest, tuple[RowIdentity, bytes]]
 
 
 class IdentityMigration:
@@ -45,7 +47,7 @@ class IdentityMigration:
     async def _hash_dataset(self, name: str) -> None:
         if not (dataset := await self._find_dataset(name)):
             return
-        identities: dict[Digest, RowIdentity] = {}
+        identities: Identities = {}
         row_count = 0
 
         async def commit_identities() -> None:
@@ -56,7 +58,7 @@ class IdentityMigration:
         async def hash_partition(partition: Partition) -> None:
             nonlocal row_count
             try:
-                identities[partition.block_list] = await compute_row_identity(
+                identities[partition.block_list] = await sketch_partition(
                     self._term.blobs, dataset.specification, partition
                 )
             except MissingBlobError as error:
@@ -72,13 +74,18 @@ class IdentityMigration:
         if identities:
             await commit_identities()
 
-    async def _store_identities(self, name: str, identities: dict[Digest, RowIdentity]) -> None:
+    async def _store_identities(self, name: str, identities: Identities) -> None:
         if not (dataset := await self._find_dataset(name)):
             return
-        partitions = tuple(
-            replace(part, row_identity=part.row_identity or identities.get(part.block_list))
-            for part in dataset.partitions
-        )
+
+        def complete_partition(part: Partition) -> Partition:
+            if part.row_identity or part.block_list not in identities:
+                return part
+            identity, sketch = identities[part.block_list]
+            summary = replace(part.summary, feature_sketch=sketch)
+            return replace(part, row_identity=identity, summary=summary)
+
+        partitions = tuple(map(complete_partition, dataset.partitions))
         writer, record = self._term.writer, replace(dataset, partitions=partitions)
         with writer.hold_write_sequence() as write_sequence:
             digest = await self._term.blobs.put_record(record, write_sequence, READ_TIMEOUT)

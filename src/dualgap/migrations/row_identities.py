@@ -1,10 +1,11 @@
-"""Computes the row identity of a partition that a release before 0.4.0 stored without one."""
+"""Computes the row identity and the feature sketch, which releases before 0.4.0 did not store."""
 
 import functools
 import itertools
 
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.rows.blocks import decode_blocks
+from dualgap.rows.feature_sketch import merge_feature_sketches, sketch_features
 from dualgap.rows.row_identity import RowIdentity, RowSketch, merge_sketches, sketch_rows
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.schema.specification import FeatureSpecification
@@ -15,13 +16,15 @@ READ_TIMEOUT = 120.0
 BATCH_BYTE_COUNT = 2**22
 
 
-async def compute_row_identity(
+async def sketch_partition(
     blobs: BlobClient, specification: FeatureSpecification, partition: Partition
-) -> RowIdentity:
+) -> tuple[RowIdentity, bytes]:
     """Read all blocks of a partition that has rows."""
 
-    def sketch_blocks(buffers: list[Buffer]) -> RowSketch:
-        return sketch_rows(decode_blocks(buffers), specification)[0]
+    def sketch_blocks(buffers: list[Buffer]) -> tuple[RowSketch, bytes]:
+        rows = decode_blocks(buffers)
+        features = sketch_features(rows.binary_indices, rows.valued_indices)
+        return sketch_rows(rows, specification)[0], features
 
     block_list = await blobs.get_record(partition.block_list, BlockList, READ_TIMEOUT)
     locations = [block.location for block in block_list.blocks]
@@ -31,5 +34,6 @@ async def compute_row_identity(
         await run_blocking(sketch_blocks, await blobs.get_ranges(list(batch), READ_TIMEOUT))
         for _, batch in batches
     ]
-    sketch = await run_blocking(functools.reduce, merge_sketches, sketches)
-    return sketch.create_identity(specification)
+    sketch = await run_blocking(functools.reduce, merge_sketches, [rows for rows, _ in sketches])
+    features = merge_feature_sketches([features for _, features in sketches])
+    return sketch.create_identity(specification), features

@@ -43,6 +43,9 @@ class ImportResult:
     Of those that it had before, skipped stay and have the rows of a listed file, missing stay
     because of --missing keep, and deleted include the earlier versions of grown or overwritten
     files. restored are those of skipped whose blobs were lost, and have been written again.
+
+    distinct_feature_count estimates how many features occur in the dataset. With hashed columns,
+    collision_rate estimates the fraction of the keys that share their index with another key.
     """
 
     partitions: tuple[Partition, ...]
@@ -51,6 +54,8 @@ class ImportResult:
     missing: tuple[Partition, ...]
     deleted: tuple[Partition, ...]
     restored: tuple[Partition, ...] = ()
+    distinct_feature_count: int = 0
+    collision_rate: float | None = None
 
     @property
     def others(self) -> tuple[Partition, ...]:

@@ -3,7 +3,7 @@
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import chain
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -11,6 +11,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.rows.feature_sketch import (
+    UNKNOWN_SKETCH,
+    estimate_distinct_count,
+    merge_feature_sketches,
+    sketch_features,
+)
 from dualgap.rows.offset_statistics import (
     OffsetBin,
     Residuals,
@@ -73,6 +79,7 @@ class RowSummary(msgspec.Struct, frozen=True):
     max_base_margin: float = 0.0
     residuals: Residuals | None = None
     offset_bins: tuple[OffsetBin, ...] = ()
+    feature_sketch: bytes = UNKNOWN_SKETCH
 
 
 _WEIGHTED_FIELDS = (
@@ -107,6 +114,15 @@ def get_offset_bins(summary: RowSummary) -> tuple[OffsetBin, ...]:
     weight = summary.weight_sum
     total = OffsetBin(summary.base_margin_sum / weight, summary.label_sum / weight, weight)
     return summary.offset_bins or (total,)
+
+
+def estimate_column_count(summaries: Sequence[RowSummary]) -> int:
+    """Estimate how many distinct features occur. Without all sketches, return an upper bound."""
+    parts = [summary for summary in summaries if summary.row_count]
+    sketch = merge_feature_sketches([part.feature_sketch for part in parts])
+    feature_count = max((part.feature_count for part in parts), default=0)
+    nonzero_count = sum(part.nonzero_count for part in parts)
+    return round(min(estimate_distinct_count(sketch), feature_count, nonzero_count))
 
 
 def summarize_rows(rows: "Rows") -> RowSummary:
@@ -146,6 +162,7 @@ def summarize_rows(rows: "Rows") -> RowSummary:
         max_base_margin=float(abs(margins).max()),
         residuals=summarize_residuals(rows.labels - margins, rows.weights),
         offset_bins=create_offset_bins(margins, rows.labels, rows.weights) if margins.any() else (),
+        feature_sketch=sketch_features(rows.binary_indices, rows.valued_indices),
     )
 
 
@@ -204,6 +221,7 @@ def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
         max_base_margin=max((part.max_base_margin for part in parts), default=0.0),
         residuals=residuals,
         offset_bins=offset_bins,
+        feature_sketch=merge_feature_sketches([part.feature_sketch for part in parts]),
         **{name: math.fsum(getattr(part, name) for part in parts) for name in _WEIGHTED_FIELDS},
     )
 

@@ -212,7 +212,7 @@ class ColumnSummary(NamedTuple):
 
     penalty is g(w). conjugate bounds g*(v') from above, and is 0 if l2 = 0. max_magnitude bounds
     max|v'_j| from above. product is v'.w. margin_norm bounds sum_j |w_j| * sqrt(S_j), which bounds
-    the rounding error of the margins.
+    the rounding error of the margins. column_count is 0 in the jobs of releases before 0.4.0.
     """
 
     penalty: float = 0.0
@@ -221,3 +221,4 @@ class ColumnSummary(NamedTuple):
     product: float = 0.0
     margin_norm: float = 0.0
     nonzero_count: float = 0.0
+    column_count: float = 0.0

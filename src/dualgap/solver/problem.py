@@ -17,6 +17,7 @@ from dualgap.rows.summary import (
     MAX_LISTED_COLUMN_COUNT,
     MIN_LARGE_VALUE,
     RowSummary,
+    estimate_column_count,
     get_residuals,
     get_square_sum,
 )
@@ -83,6 +84,8 @@ class Problem(msgspec.Struct, frozen=True):
 
     solution_norms bounds the minimizer's norms for dense/tolerances.py: that of its margins in the
     dense block minus constant_margin, and that of its weights.
+
+    sketched_column_count estimates how many features occur. Releases before 0.4.0 did not set it.
     """
 
     objective: Objective
@@ -109,6 +112,12 @@ class Problem(msgspec.Struct, frozen=True):
     constant_loss_with_offsets: float | None = None
     solution_norms: tuple[float, float] | None = None
     tolerance_fraction: float = msgspec.field(default=_TOLERANCE_FRACTION, name="tolerance_share")
+    sketched_column_count: int = 0
+
+    @property
+    def column_count(self) -> int:
+        """An estimate, on which no capacity or bound may depend."""
+        return self.sketched_column_count or min(self.feature_count, self.nonzero_count)
 
     @property
     def dense_count(self) -> int:
@@ -134,8 +143,15 @@ class Problem(msgspec.Struct, frozen=True):
 
     @property
     def summation_error(self) -> float:
-        """A sum of n terms, in any order, has an error below n * EPSILON * sum|term|."""
-        return EPSILON * (self.row_count + self.feature_count + 64)
+        """An estimate of bound_summation_error for a job that has not counted its columns."""
+        return self.bound_summation_error(self.sketched_column_count)
+
+    def bound_summation_error(self, column_count: float) -> float:
+        """A sum of n terms, in any order, has an error below n * EPSILON * sum|term|.
+
+        column_count is 0 if it is unknown.
+        """
+        return EPSILON * (self.row_count + (column_count or self.feature_count) + 64)
 
     @property
     def tolerance_cost(self) -> float:
@@ -231,7 +247,8 @@ def create_problem(
     if previous is not None and _covers_columns(previous.dense_features, dense_features, summary):
         dense_features = previous.dense_features
     max_values = _bound_values(summary, dense_features, objective.fit_intercept)
-    tolerance = _choose_column_tolerance(objective, target_gap, constant_loss, feature_count)
+    column_count = max(1, estimate_column_count([summary]))
+    tolerance = _choose_column_tolerance(objective, target_gap, constant_loss, column_count)
     scales = _choose_scales(summary, max_dual, max_values, tolerance)
     keeps_sums = (
         previous is not None
@@ -272,6 +289,7 @@ def create_problem(
         constant_loss_with_offsets=constant_loss_with_offsets,
         solution_norms=solution_norms,
         tolerance_fraction=tolerance_fraction,
+        sketched_column_count=column_count,
     )
 
 
@@ -359,12 +377,12 @@ def _bound_solution(
 
 
 def _choose_column_tolerance(
-    objective: Objective, target_gap: float, constant_loss: float, feature_count: int
+    objective: Objective, target_gap: float, constant_loss: float, column_count: int
 ) -> float:
     """Return the acceptable error of v_j / weight_sum: an error e costs the bound e * |w|_1."""
     max_l1_norm = min(
         constant_loss / objective.l1 if objective.l1 else math.inf,
-        math.sqrt(2 * constant_loss * (feature_count + 1) / objective.l2)
+        math.sqrt(2 * constant_loss * (column_count + 1) / objective.l2)
         if objective.l2
         else math.inf,
     )

@@ -64,7 +64,9 @@ class Evaluation:
         """Return a reason once the version is accurate, if the target gap is unreachable."""
         if (bounds := self.compute_bounds()) is None:
             return None
-        min_gap, target_gap = self._problem.summation_error * bounds.dual, self._problem.target_gap
+        problem, target_gap = self._problem, self._problem.target_gap
+        column_count = summarize_model(problem, self._state)[0].column_count
+        min_gap = problem.bound_summation_error(column_count) * bounds.dual
         final_gap = max(_FINAL_GAP_FRACTION * bounds.dual, _FINAL_ERROR_RATIO * min_gap)
         if target_gap >= min_gap or bounds.primal - bounds.dual >= final_gap:
             return None

@@ -1,28 +1,45 @@
 """The peak memory of a job on servers and workers. docs/performance.md has the measurements."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.membership.heartbeats import NodeIdentity
+from dualgap.rows.summary import RowSummary, estimate_column_count
 from dualgap.solver.problem import Problem
 
 # The leader plans with this fraction of a worker's memory.
 MAX_MEMORY_FRACTION = 0.8
-SERVER_BYTES_PER_COLUMN = 350
+SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 80
 WORKER_BYTES_PER_ROW, WORKER_BYTES_PER_NONZERO, WORKER_BYTES_PER_DENSE_VALUE = 56, 4, 8
-_REMEDY = "add machines, or use fewer rows or smaller feature indices"
+_REMEDY = "add machines, or use fewer rows or distinct features"
 
 
 def estimate_shard_bytes(problem: Problem) -> float:
-    """Every column may be nonempty, unless there are fewer nonzeros."""
-    column_count = min(problem.feature_count, problem.nonzero_count)
-    return SERVER_BYTES_PER_COLUMN * column_count / problem.shard_count
+    return SERVER_BYTES_PER_COLUMN * problem.column_count / problem.shard_count
 
 
 def estimate_row_bytes(row_count: int, nonzero_count: int, dense_count: int) -> int:
     row_bytes = WORKER_BYTES_PER_ROW + WORKER_BYTES_PER_DENSE_VALUE * dense_count
     return row_bytes * row_count + WORKER_BYTES_PER_NONZERO * nonzero_count
+
+
+def estimate_worker_columns(
+    problem: Problem, summaries: Sequence[RowSummary], worker_count: int
+) -> float:
+    """Estimate how many features occur in one worker's rows, rather too few than too many.
+
+    A worker has blocks of all partitions, and so at least the features of whole partitions with as
+    many rows. Each feature also occurs on some worker.
+    """
+    sample, row_count = [], 0
+    for summary in summaries[::worker_count]:
+        if summary.feature_sketch and (row_count + summary.row_count) * worker_count <= (
+            problem.row_count
+        ):
+            sample.append(summary)
+            row_count += summary.row_count
+    return max(estimate_column_count(sample), problem.sketched_column_count / worker_count)
 
 
 def require_memory(
@@ -64,20 +81,26 @@ def find_shard_shortage(problem: Problem, servers: Collection[NodeIdentity]) -> 
 
 
 def admit_job(
-    problem: Problem, servers: Collection[NodeIdentity], workers: Collection[NodeIdentity]
+    problem: Problem,
+    summaries: Sequence[RowSummary],
+    servers: Collection[NodeIdentity],
+    workers: Collection[NodeIdentity],
 ) -> None:
     """servers and workers include briefly absent ones. Each node also checks its own share."""
     row_bytes = estimate_row_bytes(
         problem.row_count, problem.nonzero_count, len(problem.dense_features)
     )
+    worker_count = max(1, len(workers))
+    column_count = worker_count * estimate_worker_columns(problem, summaries, worker_count)
+    features = f"{problem.column_count} distinct features"
     needs = (
+        (servers, problem.shard_count * estimate_shard_bytes(problem), features, "servers"),
         (
-            servers,
-            problem.shard_count * estimate_shard_bytes(problem),
-            f"{problem.feature_count} features",
-            "servers",
+            workers,
+            row_bytes + WORKER_BYTES_PER_COLUMN * column_count,
+            f"{problem.row_count} rows with {features}",
+            "workers",
         ),
-        (workers, row_bytes, f"{problem.row_count} rows", "workers"),
     )
     for nodes, required, subject, role in needs:
         require_memory(required, sum_memory(nodes), subject, f"the {role} have")

@@ -11,9 +11,10 @@ from dualgap.model.objective import Loss, Objective, resolve_objective
 from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
 from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.records import Dataset, JobOptions, Partition
+from dualgap.rows.feature_sketch import UNKNOWN_SKETCH
 from dualgap.rows.offset_statistics import OffsetBin
 from dualgap.rows.sampling import ClassLabels, add_sampling_offset, correct_summary
-from dualgap.rows.summary import RowSummary, merge_summaries, scale_summary
+from dualgap.rows.summary import RowSummary, estimate_column_count, merge_summaries, scale_summary
 from dualgap.schema.specification import (
     FeatureSpecification,
     merge_specifications,
@@ -30,6 +31,8 @@ MIN_SHARD_FEATURES = 16_384
 MAX_SHARD_FEATURES = 2**20
 # Shards are also the unit of work for threads, so few servers host several large ones each.
 MIN_PARALLEL_SHARD_COUNT, PARALLEL_SHARD_FEATURES = 8, 65_536
+# Another shard count costs a warm start its sums, so it keeps one within these ratios.
+MIN_KEPT_SHARD_RATIO, MAX_KEPT_SHARD_RATIO = 0.5, 8
 # The range of the partitions' weight scales. Beyond the upper end, a warm start normalizes them.
 MIN_WEIGHT_SCALE, MAX_WEIGHT_SCALE = 2.0**-200, 2.0**30
 
@@ -68,9 +71,10 @@ def create_plan(
     if start is not None:
         _validate_warm_start(options, specification, start.model)
         feature_count = max(feature_count, start.model.feature_count)
-    shard_count = _count_shards(min(feature_count, summary.nonzero_count), server_count)
-    if previous is not None and shard_count <= 2 * previous.problem.shard_count:
-        shard_count = previous.problem.shard_count
+    shard_count = _count_shards(estimate_column_count([summary]), server_count)
+    kept_count = previous.problem.shard_count if previous else 0
+    if MIN_KEPT_SHARD_RATIO <= kept_count / shard_count <= MAX_KEPT_SHARD_RATIO:
+        shard_count = kept_count
     weight_sum = summary.weight_sum / max(weight_scales)
     objective = resolve_objective(
         options.loss, options.l1, options.l2, options.fit_intercept, weight_sum
@@ -103,7 +107,7 @@ def create_plan(
         options.job_id,
         replace(problem, is_warm=start is not None, keeps_sums=retired is not None),
         specification,
-        tuple(replace(partition, row_identity=None) for partition in partitions),
+        tuple(map(_remove_sketches, partitions)),
         weight_scales,
         retired_partitions=tuple(partition for partition, _ in retired or ()),
         retired_weight_scales=tuple(scale for _, scale in retired or ()),
@@ -158,7 +162,13 @@ def find_class_mismatch(plan: Plan) -> str | None:
 
 def _remove_offset_bins(partitions: Sequence[Partition]) -> list[Partition]:
     """The bins dominate the duration of a merge, and only the constant model needs them."""
+    partitions = list(map(_remove_sketches, partitions))
     return [replace(part, summary=replace(part.summary, offset_bins=())) for part in partitions]
+
+
+def _remove_sketches(partition: Partition) -> Partition:
+    summary = replace(partition.summary, feature_sketch=UNKNOWN_SKETCH)
+    return replace(partition, summary=summary, row_identity=None)
 
 
 def _has_obsolete_correction(plan: Plan) -> bool:

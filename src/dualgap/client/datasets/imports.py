@@ -30,6 +30,7 @@ from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_i
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.protocol.validation import validate_count, validate_name
 from dualgap.rows.sampling import validate_sampling_rate
+from dualgap.rows.summary import estimate_column_count
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.schema.specification import (
     FeatureSpecification,
@@ -65,16 +66,16 @@ async def import_sources(
     async def run_import(lease: RenewedLease) -> ImportResult:
         planner = _ImportPlanner(connection, lease, dataset, list_sources, options)
         # The first plan fills the caches, so that little time lies between a read and the commit.
-        result, _ = await lease.run_until_expired(planner.plan_import())
+        result, request = await lease.run_until_expired(planner.plan_import())
 
         async def plan_change() -> AddPartitions:
-            nonlocal result
+            nonlocal result, request
             result, request = await lease.run_until_expired(planner.plan_import())
             return request
 
         if not options.dry_run:
             await connection.send_planned_change(plan_change)
-        return result
+        return await run_blocking(_add_estimates, result, request.specification)
 
     return await run_with_lease(connection, run_import)
 
@@ -270,6 +271,13 @@ class _ImportPlanner:
             skipped=tuple(restored.get(part.identity, part) for part in result.skipped),
             restored=tuple(restored.values()),
         )
+
+
+def _add_estimates(result: ImportResult, specification: FeatureSpecification) -> ImportResult:
+    """A key collides if the other keys occupy its index, so at the rate of occupied indices."""
+    count = estimate_column_count([part.summary for part in result.partitions])
+    rate = count / specification.hashing.modulus if specification.hashing else None
+    return dataclasses.replace(result, distinct_feature_count=count, collision_rate=rate)
 
 
 def _require_files(listing: Listing, replaced: Sequence[Partition]) -> None:

@@ -60,7 +60,8 @@ async def write_initial_manifest(
     problem, table = plan.problem, await term.read_block_table(plan)
     if not is_admitted:
         list_nodes = term.registry.list_expected_nodes
-        admit_job(problem, list_nodes("server"), list_nodes("worker"))
+        summaries = [part.summary for dataset in datasets.values() for part in dataset.partitions]
+        admit_job(problem, summaries, list_nodes("server"), list_nodes("worker"))
     groups, pending_ids = table.inherit_groups((), table), None
     shards: tuple[ShardParts, ...] = ((),) * problem.shard_count
     if previous is not None and previous_plan is not None and plan.inherits_duals:

@@ -75,7 +75,9 @@ def summarize_columns(
     if tolerances:
         errors -= np.frombuffer(tolerances)
     arrays = dual_aggregate, errors, sums.bound_norms(), weights
-    return ColumnSummary(*sum_column_terms(*penalties, unpenalized_count, *arrays))
+    summary = ColumnSummary(*sum_column_terms(*penalties, unpenalized_count, *arrays))
+    is_counted = sums.problem.sketched_column_count > 0  # An audit reproduces stored summaries.
+    return summary._replace(column_count=float(len(weights) * is_counted))
 
 
 @compile_kernel()
@@ -88,7 +90,7 @@ def sum_column_terms(
     norms: Floats,
     weights: Floats,
 ) -> tuple[float, float, float, float, float, float]:
-    """Return the fields of ColumnSummary, summed in order, so that every CPU gets the same bits."""
+    """Return the terms of ColumnSummary, summed in order, so that every CPU gets the same bits."""
     penalty = conjugate = max_magnitude = product = margin_norm = nonzero_count = 0.0
     for index in range(len(weights)):
         margin_norm += abs(weights[index]) * norms[index]
@@ -139,8 +141,9 @@ def compute_bounds(problem: Problem, columns: ColumnSummary, row_sums: Sequence[
     # A product with a weight of 0 adds no rounding error to a margin.
     loss_error = margin_error * math.sqrt(row_sums[MARGIN_SENSITIVITY])
     loss_error += (margin_error * (columns.nonzero_count + 2)) ** 2
-    primal = (row_sums[LOSS_SUM] + columns.penalty + loss_error) * (1 + problem.summation_error)
-    dual_error = problem.summation_error * (row_sums[DUAL_MAGNITUDE] + conjugate) + row_error
+    summation_error = problem.bound_summation_error(columns.column_count)
+    primal = (row_sums[LOSS_SUM] + columns.penalty + loss_error) * (1 + summation_error)
+    dual_error = summation_error * (row_sums[DUAL_MAGNITUDE] + conjugate) + row_error
     dual = float(row_sums[DUAL_SUM] - conjugate - dual_error) / problem.weight_sum
     dual -= problem.tolerance_cost
     primal = float(primal + row_error) / problem.weight_sum

@@ -1,0 +1,93 @@
+"""Shards, admission and certificates follow the features that occur, not the nominal dimension."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import scipy.sparse
+from msgspec.structs import replace
+
+from dualgap.errors import InvalidInputError
+from dualgap.protocol.records import Dataset, JobOptions, Partition
+from dualgap.rows.matrices import create_rows
+from dualgap.rows.summary import summarize_rows
+from dualgap.schema.specification import FeatureSpecification
+from dualgap.training import memory
+from dualgap.training.planning import WarmStart, create_plan
+
+ROW_COUNT, ROW_LENGTH = 4000, 25
+
+
+def create_partition(first_id, id_count, feature_count=2**30):
+    """Its 100,000 entries cycle through id_count features, which are spread over all indices."""
+    ids = first_id + np.arange(ROW_COUNT * ROW_LENGTH) % id_count
+    offsets = np.arange(ROW_COUNT + 1) * ROW_LENGTH
+    matrix = scipy.sparse.csr_matrix((np.ones(len(ids)), ids * 40503 % feature_count, offsets))
+    summary = summarize_rows(create_rows(matrix, np.arange(ROW_COUNT) % 2))
+    return Partition(f"{first_id}", f"{first_id}", "", summary, feature_count)
+
+
+def plan_job(partitions, previous=None):
+    options, specification = JobOptions("job", "model", ("rows",), l2=0.01), FeatureSpecification()
+    start = None
+    if previous:
+        problem = previous.problem
+        model = SimpleNamespace(
+            specification=specification, objective=problem.objective, feature_count=1
+        )
+        start = WarmStart("weights", model, previous)
+    return create_plan(options, {"rows": Dataset(specification, tuple(partitions))}, 64, start)
+
+
+def admit_partitions(partitions, server_bytes, worker_bytes, worker_count=4):
+    servers = [SimpleNamespace(memory_byte_count=server_bytes)]
+    workers = [SimpleNamespace(memory_byte_count=worker_bytes)] * worker_count
+    summaries = [partition.summary for partition in partitions]
+    memory.admit_job(plan_job(partitions).problem, summaries, servers, workers)
+
+
+def test_problem_does_not_depend_on_the_nominal_dimension():
+    small, large = (
+        plan_job([create_partition(index, 20_000, count) for index in range(20)]).problem
+        for count in (2**22, 2**30)
+    )
+    assert small.shard_count == large.shard_count == 2
+    assert large.summation_error == pytest.approx(small.summation_error, rel=0.1)
+    assert large.scales == small.scales
+
+
+def test_servers_need_memory_for_the_features_that_occur():
+    partitions = [create_partition(index, 20_000) for index in range(20)]
+    required = memory.SERVER_BYTES_PER_COLUMN * 20_000
+    admit_partitions(partitions, 1.2 * required, None)
+    with pytest.raises(InvalidInputError, match=r"\d+ distinct features need .* servers have"):
+        admit_partitions(partitions, 0.8 * required, None)
+
+
+@pytest.mark.parametrize(("id_step", "column_count"), [(1, 100_000), (100_000, 200_000)])
+def test_workers_need_memory_for_the_features_of_their_rows(id_step, column_count):
+    partitions = [create_partition(index * id_step, 100_000) for index in range(8)]
+    row_bytes = memory.estimate_row_bytes(2 * ROW_COUNT, 2 * ROW_COUNT * ROW_LENGTH, 0)
+    column_bytes = memory.WORKER_BYTES_PER_COLUMN * column_count
+    admit_partitions(partitions, None, row_bytes + 1.2 * column_bytes)
+    with pytest.raises(InvalidInputError, match="workers have"):
+        admit_partitions(partitions, None, row_bytes + 0.8 * column_bytes)
+
+
+def test_sliding_window_keeps_its_shards_and_sums_while_its_estimate_changes():
+    partitions = [create_partition(index * 10**5, 5000 + 500 * index) for index in range(16)]
+    first = plan = plan_job(partitions[:10])
+    for start in range(1, 7):
+        plan = plan_job(window := partitions[start : start + 10], plan)
+        assert plan.problem.keeps_sums
+    assert plan.problem.column_count > 1.2 * first.problem.column_count
+    assert plan.problem.shard_count == first.problem.shard_count
+    assert plan_job(window).problem.shard_count > first.problem.shard_count
+
+
+def test_warm_start_abandons_the_shards_of_a_nominal_dimension():
+    partitions = [create_partition(index, 20_000) for index in range(4)]
+    previous = plan_job(partitions)
+    previous = replace(previous, problem=replace(previous.problem, shard_count=600))
+    plan = plan_job(partitions, previous)
+    assert (plan.problem.shard_count, plan.inherits_duals) == (2, True)
