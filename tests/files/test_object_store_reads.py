@@ -87,10 +87,16 @@ def test_failed_gcs_listing_is_not_a_missing_prefix(server, status, error):
         list_partition_files([format_uri(server, "gs", "day")])
     directory = parse_location(format_uri(server, "gs", ""))
     with pytest.raises(error, match="google::cloud::Status"):
-        create_listing(directory, ListWorkerFiles(operation_id="listing", paths=("day",)), "")
+        create_listing(
+            directory,
+            ListWorkerFiles(operation_id="listing", node_id="worker-0", paths=("day",)),
+            "",
+        )
     server.listing_status = 200
     listing = create_listing(
-        directory, ListWorkerFiles(operation_id="listing", paths=("day", "absent")), ""
+        directory,
+        ListWorkerFiles(operation_id="listing", node_id="worker-0", paths=("day", "absent")),
+        "",
     )
     assert ([file.name for file in listing.files], listing.missing_paths) == (
         ["day/part"],

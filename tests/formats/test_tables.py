@@ -210,7 +210,7 @@ def test_criteo_reads_as_csv_parquet_and_raw_tsv(tmp_path):
     raw_rows = read_file(tmp_path / "day_0.gz", numeric_columns=("1-13",))
     assert sorted(raw_rows.values) == sorted(rows.values)
     for path in (CRITEO, tmp_path / "day_0.gz"):
-        default_rows = read_file(path)
+        default_rows = read_file(path, feature_count=2**30)  # No two cells of a row collide.
         assert (default_rows.row_count, default_rows.labels.sum()) == (200, 49)
         assert default_rows.nonzero_count == 200 * 39 - 1101
 

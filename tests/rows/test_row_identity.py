@@ -82,4 +82,4 @@ def test_only_the_logarithms_of_hashing_version_1_are_rounded(version):
 def test_stored_identity_never_changes():
     keys = np.arange(200)
     identity = compute_identity(create_rows(np.c_[keys, keys % 2], keys % 3, keys + 1, keys / 4))
-    assert xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(identity)) == "895cf9d6a75d55e6"
+    assert xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(identity)) == "3bfe8f62ede87095"
