@@ -1,0 +1,1 @@
+"""Prototypes of the formats between workers, shards and storage."""
