@@ -80,7 +80,7 @@ def test_pinned_version_outlives_retention(run_on_cluster, shared_client, datase
 
 
 def test_loaded_model_is_served_and_retrained(run_on_cluster, shared_client, dataset, monkeypatch):
-    monkeypatch.setattr("dualgap.client.models.uploads.FEATURES_PER_PART", 7)
+    monkeypatch.setattr("dualgap.model.sparse_weights.BATCH_SIZE", 7)
     name = f"{dataset}-loaded"
     for l1, expected_version in (0.02, 1), (0.001, 2):
         run_on_cluster(f"train --dataset {dataset} --model {dataset} --l1 {l1} --output model.npz")

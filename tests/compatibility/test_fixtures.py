@@ -13,7 +13,7 @@ from sklearn.datasets import load_svmlight_file
 
 from dualgap import Client, LocalCluster, load_model, predict_files
 from dualgap.cluster.layout import read_layout
-from dualgap.model.model_file import ModelMetadata
+from dualgap.model.linear_model import ModelMetadata
 from tests.client.models.test_audit import substitute_version
 from tests.compatibility.fixed_ports import lock_fixed_ports
 from tests.helpers import wait_until

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from dualgap.migrations.solver_state.objective import sum_losses
-from dualgap.model.model_file import Model, ModelMetadata
+from dualgap.model.linear_model import Model, ModelMetadata
 from dualgap.model.objective import LOSSES, Objective
 from dualgap.rows.matrices import create_rows
 from dualgap.schema.specification import FeatureSpecification

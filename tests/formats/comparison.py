@@ -1,6 +1,7 @@
 """Helpers that compare Rows with plain Python values."""
 
 import dataclasses
+import io
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +10,8 @@ import xxhash
 from sklearn.utils import murmurhash3_32
 
 from dualgap.formats.readers import describe_source, read_rows
-from dualgap.model.model_file import Certificate, Model, ModelMetadata
+from dualgap.model.linear_model import Certificate, Model, ModelMetadata
+from dualgap.model.model_file import write_model
 from dualgap.model.objective import Objective
 from dualgap.rows.normalization import merge_entries
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
@@ -39,6 +41,11 @@ def create_model(weights, loss="logistic", specification=None, class_labels=(0.0
         certificate=Certificate(1e-5, 0.50001, 0.5, 1e-4, "ab" * 16),
     )
     return Model(np.array(weights, np.float64), 0.25, metadata)
+
+
+def encode_model(model, suffix=".npz"):
+    write_model(stream := io.BytesIO(), model, suffix)
+    return stream.getvalue()
 
 
 def compute_key(*parts):

@@ -15,12 +15,13 @@ import xxhash
 from dualgap import predict_row, predict_table
 from dualgap.errors import InvalidInputError
 from dualgap.formats.readers import describe_source
-from dualgap.model.model_file import decode_model, encode_model
+from dualgap.model.model_file import decode_model
 from dualgap.schema.specification import FeatureSpecification, ReadOptions
 from tests.formats.comparison import (
     MODULUS,
     create_model,
     create_table_model,
+    encode_model,
     hash_legacy_key,
     list_entries,
     predict_file,

@@ -19,7 +19,7 @@ from dualgap.formats.csv import delimited
 from dualgap.formats.readers import describe_source, open_source, read_batches, read_rows
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.ingest.source_files import describe_file
-from dualgap.model.model_file import encode_model, save_model
+from dualgap.model.model_file import save_model
 from dualgap.schema.specification import ReadOptions, merge_specifications
 from dualgap.scoring.evaluation import evaluate_files
 from tests.formats.comparison import (
@@ -265,7 +265,7 @@ def test_invalid_number_is_refused_in_rows_and_tables(cell):
 def test_predict_row_does_not_import_numba():
     columns = {"label": [1], "a": ["x"], "b": [[0.5]], "c": [date(2024, 1, 2)]}
     model = create_table_model(Path("rows"), columns, crosses=[("a", "c")])
-    save_model("model.npz", encode_model(model))
+    save_model("model.npz", model)
     row = {"a": "x", "b": [0.5], "c": "2024-01-02"}
     program = (
         "import sys; from dualgap import load_model, predict_row\n"

@@ -14,7 +14,6 @@ from dualgap.formats.readers import describe_source
 from dualgap.model.metrics import MetricSums, compute_metric_sums, merge_metric_sums, report_metrics
 from dualgap.model.model_file import (
     decode_model,
-    encode_model,
     load_model,
     save_model,
 )
@@ -23,7 +22,7 @@ from dualgap.rows.sparse_rows import slice_rows
 from dualgap.runtime.output_files import open_output
 from dualgap.schema.specification import FeatureSpecification, ReadOptions
 from dualgap.scoring.evaluation import evaluate_files
-from tests.formats.comparison import create_model, read_file, write_file
+from tests.formats.comparison import create_model, encode_model, read_file, write_file
 
 
 def compute_metrics(model, rows):
@@ -35,7 +34,7 @@ def run_predict(tmp_path, capfd):
     """Return a function that gives the predictions, or the error message for exit status 2."""
 
     def run_command(model, content, *options):
-        save_model(tmp_path / "model.npz", encode_model(model))
+        save_model(tmp_path / "model.npz", model)
         path = write_file(tmp_path / "input", content)
         status = main(["predict", str(path), "--weights", str(tmp_path / "model.npz"), *options])
         output = capfd.readouterr()
@@ -48,7 +47,7 @@ def run_predict(tmp_path, capfd):
 def test_model_file_is_deterministic_and_loads_with_numpy(tmp_path, monkeypatch):
     model = create_model([0, 1.5, -2])
     content = encode_model(model)
-    save_model(tmp_path / "model.npz", content)
+    save_model(tmp_path / "model.npz", model)
     assert load_model(tmp_path / "model.npz").metadata == model.metadata
     with np.load(tmp_path / "model.npz", allow_pickle=False) as archive:
         arrays = {name: archive[name].tolist() for name in archive}
@@ -72,7 +71,7 @@ def test_invalid_model_files_are_refused(tmp_path):
 
 
 def test_sparse_parquet_export(tmp_path):
-    save_model(tmp_path / "model.parquet", encode_model(create_model([0, 1.5, 0, -2, 0])))
+    save_model(tmp_path / "model.parquet", create_model([0, 1.5, 0, -2, 0]))
     table = pq.read_table(tmp_path / "model.parquet")
     assert table.to_pydict() == {"index": [1, 3], "weight": [1.5, -2]}
     metadata = {key: json.loads(value) for key, value in table.schema.metadata.items()}

@@ -5,6 +5,7 @@ import pytest
 import zstandard
 
 from dualgap.errors import FormatVersionError, InvalidInputError
+from dualgap.model.sparse_weights import convert_dense_array
 from dualgap.rows import blocks
 from dualgap.rows.blocks import (
     HEADER,
@@ -49,7 +50,13 @@ def test_base_margins_follow_their_rows():
     assert_rows_equal(decode_block(encode_block(rows)), rows)
     assert decode_block(encode_block(plain)).base_margins is None
     mixed = concatenate_rows([plain, slice_rows(rows, 1, 2), plain])
-    assert compute_margins(mixed, np.zeros(3), 1).tolist() == [1, 1, -1, 1, 1]
+    assert compute_margins(mixed, convert_dense_array(np.zeros(3)).take, 1).tolist() == [
+        1,
+        1,
+        -1,
+        1,
+        1,
+    ]
     with pytest.raises(InvalidInputError, match="row index 1: offset NaN"):
         create_rows(np.eye(2), [1, 0], offsets=[0, np.nan])
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from benchmarks.matrices import convert_to_csr
 from dualgap.errors import InvalidInputError
 from dualgap.model.objective import Objective, resolve_objective
+from dualgap.model.sparse_weights import convert_dense_array
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.sparse_rows import compute_margins, concatenate_rows, slice_rows
 from dualgap.rows.summary import RowSummary, merge_summaries, summarize_rows
@@ -80,7 +81,7 @@ def test_counts_and_offsets_exceed_int32():
 
 def test_margins_ignore_unknown_features():
     rows = create_rows([[1, 2, 1, 7]], [0])
-    assert compute_margins(rows, np.array([10.0, 100.0]), 0.5).tolist() == [210.5]
+    assert compute_margins(rows, convert_dense_array([10, 100]).take, 0.5).tolist() == [210.5]
 
 
 @pytest.mark.parametrize(

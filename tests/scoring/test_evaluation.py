@@ -12,7 +12,7 @@ from dualgap.cli.main import main
 from dualgap.errors import InvalidInputError
 from dualgap.formats.readers import describe_source, read_rows
 from dualgap.model.metrics import compute_metric_sums, merge_metric_sums, report_metrics
-from dualgap.model.model_file import encode_model, save_model
+from dualgap.model.model_file import save_model
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.sampling import correct_rows, correct_summary
 from dualgap.rows.sparse_rows import concatenate_rows, slice_rows
@@ -190,7 +190,7 @@ def test_an_identifier_column_is_refused_as_group_column(grouped_files, monkeypa
 
 def test_the_command_prints_bins_and_groups(grouped_files, tmp_path, capsys):
     _, directory, model = grouped_files
-    save_model(tmp_path / "model.npz", encode_model(model))
+    save_model(tmp_path / "model.npz", model)
     command = ["evaluate", str(directory), "--weights", str(tmp_path / "model.npz")]
     options = ["--calibration-bins", "3", "--group-by", "country"]
     assert main([*command, *options, "--json"]) == 0

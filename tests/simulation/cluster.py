@@ -102,7 +102,8 @@ class Machine:
         self.node = node = NODE_CLASSES[self.role](context, *disks)
 
         async def download_model(request):
-            return (await node.model_files.get_file(request.model, request.selector))[0]
+            async with node.model_files.open_file(request.model, request.selector, "npz") as file:
+                return b"".join(file.chunks)
 
         if self.role == "server":
             router.add_handler(DownloadModel, download_model)

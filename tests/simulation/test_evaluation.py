@@ -17,7 +17,7 @@ from tests.simulation.test_reassignment import drop_incoming_messages, drop_mess
 def test_shares_move_within_two_deadlines(monkeypatch, apply_fault, has_one_split):
     if not has_one_split:
         monkeypatch.setattr(dataset_evaluation, "SCAN_BATCH_SIZE", 1)
-        monkeypatch.setattr(dataset_evaluation, "MIN_SPLIT_SIZE_PER_FEATURE", 0)
+        monkeypatch.setattr(dataset_evaluation, "MIN_SPLIT_SIZE_PER_WEIGHT", 0)
     simulation = Simulation(
         Scenario(0, worker_count=10, activities=(), initial_partitions=("large",))
     )

@@ -15,6 +15,7 @@ from dualgap.client.session.loop_thread import LoopThread
 from dualgap.cluster.certificates import create_certificates
 from dualgap.errors import UnavailableError
 from dualgap.server import http as server_http
+from dualgap.server.model_files import ModelFile
 from dualgap.transport import tcp
 from dualgap.transport.calls import Router
 from dualgap.transport.http import create_application, run_application
@@ -61,15 +62,18 @@ async def test_caller_loads_a_renewed_credential(tmp_path):
 async def test_stalled_download_releases_its_file(monkeypatch):
     released = asyncio.Event()
 
-    async def get_file(model, selector):
+    @contextlib.asynccontextmanager
+    async def open_file(model, selector, file_format):
         content = memoryview(bytes(2**27))
         weakref.finalize(content, released.set)
-        return content, "digest"
+        chunks = (chunk for chunk in [content])
+        del content
+        yield ModelFile(chunks, 2**27, "digest")
 
     monkeypatch.setattr(server_http, "STALL_TIMEOUT_SECONDS", 1, raising=False)
     application = create_application("localhost:1")
     server_http.add_routes(
-        application, SimpleNamespace(model_files=SimpleNamespace(get_file=get_file))
+        application, SimpleNamespace(model_files=SimpleNamespace(open_file=open_file))
     )
     listener = bind_socket("127.0.0.1:0")
     async with (

@@ -1,15 +1,27 @@
 """Reads the model of a version from its stored weights. Readers import this without Numba."""
 
-from collections.abc import Mapping, Sequence
+import asyncio
+import contextlib
+import math
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Mapping, Sequence
+from functools import partial
 
 import numpy as np
-from numpy.typing import NDArray
 
-from dualgap.errors import CollectedError, MissingBlobError, UnavailableError
+from dualgap.errors import (
+    CollectedError,
+    FormatVersionError,
+    InvalidInputError,
+    MissingBlobError,
+    UnavailableError,
+)
 from dualgap.migrations.solver_state.versions import derive_weights
-from dualgap.model.model_file import Certificate, Model, ModelMetadata
+from dualgap.model.linear_model import Certificate, Model, ModelMetadata
+from dualgap.model.sparse_weights import KeyOrderError, SparseWeights, WeightBuilder, WeightPart
 from dualgap.protocol.records import Version
-from dualgap.runtime.concurrency import map_concurrently, run_blocking
+from dualgap.runtime.concurrency import run_blocking
+from dualgap.runtime.tasks import TaskSet
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.weights import WeightIndex, decode_weight_part
@@ -23,34 +35,156 @@ async def read_weight_index(blobs: BlobClient, version: Version) -> WeightIndex:
     return (await _read_index_and_parts(blobs, version))[0]
 
 
+async def estimate_weight_count(blobs: BlobClient, version: Version) -> int:
+    """Extrapolate the number of nonzero weights from the first part."""
+    index, derived_parts = await _read_index_and_parts(blobs, version)
+    for digest in index.parts[:1]:
+        with contextlib.suppress(MissingBlobError):  # open_model reports it.
+            content = await _read_part(blobs, derived_parts, digest)
+            return len(index.parts) * len((await run_blocking(decode_weight_part, content))[0])
+    return 0
+
+
 async def read_model(blobs: BlobClient, version: Version) -> Model:
-    """Raises CollectedError if no server that blobs knows has the weights."""
-    try:
-        index, derived_parts = await _read_index_and_parts(blobs, version)
-        weights = await read_weights(blobs, index, derived_parts)
-    except MissingBlobError as error:
-        raise CollectedError(
-            f"the weights of version {version.version} of model {version.model!r} are not retained"
-        ) from error
-    return Model(weights, index.intercept, _create_metadata(version, index))
+    async with ModelCache(blobs).open_model(version) as model:
+        return model
 
 
-async def read_weights(
-    blobs: BlobClient, index: WeightIndex, known_parts: Mapping[Digest, bytes] = {}
-) -> NDArray[np.float64]:
-    def scatter_part(content: Buffer) -> None:
+class ModelCache:
+    """Shares weights between concurrent requests, and limits the memory of all weights in use.
+
+    The limit is memory_fraction of memory_byte_count. The last idle_count models stay loaded.
+    """
+
+    def __init__(
+        self,
+        blobs: BlobClient,
+        memory_byte_count: int | None = None,
+        memory_fraction: float = 1.0,
+        idle_count: int = 0,
+        owner: str = "this node",
+    ) -> None:
+        self._blobs, self._idle_count, self._owner = blobs, idle_count, owner
+        self._max_byte_count = memory_fraction * (memory_byte_count or math.inf)
+        self._entries: dict[Hashable, tuple[WeightIndex, SparseWeights]] = {}
+        self._user_counts = Counter[Hashable]()
+        self._load_lock = asyncio.Lock()
+
+    @contextlib.asynccontextmanager
+    async def open_model(self, version: Version) -> AsyncIterator[Model]:
+        """Raises CollectedError if no server that blobs knows has the weights."""
+        read_index = partial(_read_index_and_parts, self._blobs, version)
+        async with contextlib.AsyncExitStack() as stack:
+            try:
+                entry = self._open_entry(version.weights or version.manifest, read_index)
+                index, weights = await stack.enter_async_context(entry)
+            except MissingBlobError as error:
+                raise CollectedError(
+                    f"the weights of version {version.version} of model {version.model!r} are "
+                    "not retained"
+                ) from error
+            yield Model(weights, index.intercept, _create_metadata(version, index))
+
+    @contextlib.asynccontextmanager
+    async def open_weights(self, index: WeightIndex) -> AsyncIterator[SparseWeights]:
+        async def get_index() -> tuple[WeightIndex, dict[Digest, bytes]]:
+            return index, {}
+
+        async with self._open_entry(index, get_index) as (_, weights):
+            yield weights
+
+    @contextlib.asynccontextmanager
+    async def _open_entry(
+        self,
+        key: Hashable,
+        read_index: Callable[[], Awaitable[tuple[WeightIndex, dict[Digest, bytes]]]],
+    ) -> AsyncIterator[tuple[WeightIndex, SparseWeights]]:
+        self._user_counts[key] += 1
+        try:
+            if key not in self._entries:
+                async with self._load_lock:
+                    if key not in self._entries:
+                        index, parts = await read_index()
+                        read_part = partial(_read_part, self._blobs, parts)
+                        weights = await _read_weights(index, read_part, self._reserve_memory)
+                        self._entries[key] = index, weights
+            self._entries[key] = self._entries.pop(key)
+            yield self._entries[key]
+        finally:
+            self._user_counts -= Counter([key])
+            self._evict_entries(self._idle_count)
+
+    def _evict_entries(self, idle_count: int) -> None:
+        idle_keys = [key for key in reversed(self._entries) if key not in self._user_counts]
+        for key in idle_keys[idle_count:]:
+            del self._entries[key]
+
+    def _reserve_memory(self, byte_count: int) -> None:
+        def is_exceeded() -> bool:
+            used = sum(weights.byte_count for _, weights in self._entries.values())
+            return used + byte_count > self._max_byte_count
+
+        limit = f"the {self._max_byte_count / 1e9:.2g} GB that {self._owner} has for models"
+        if byte_count > self._max_byte_count:
+            raise InvalidInputError(f"the nonzero weights need more memory than {limit}")
+        if is_exceeded():
+            self._evict_entries(0)
+        if is_exceeded():
+            raise UnavailableError(f"other requests use too much of {limit}")
+
+
+async def _read_weights(
+    index: WeightIndex,
+    read_part: Callable[[Digest], Awaitable[Buffer]],
+    reserve_memory: Callable[[int], None],
+) -> SparseWeights:
+    """The parts are a job's shards, the ranges of an upload, or the rotated shards of 0.1.0.
+
+    No record says which. A wrong guess fails within a few parts, or gives the same weights.
+    """
+    parts, count = index.parts, max(1, len(index.parts))
+    for segment_count, ordered in (count, parts), (1, parts), (count, parts[1:] + parts[:1]):
+        with contextlib.suppress(KeyOrderError):
+            builder = WeightBuilder(index.feature_count, segment_count)
+            await _add_parts(builder, ordered, index.extra_weights, read_part, reserve_memory)
+            return await run_blocking(builder.create_weights)
+    raise FormatVersionError("the parts of the weights have an order that this release cannot read")
+
+
+async def _add_parts(
+    builder: WeightBuilder,
+    parts: Sequence[Digest],
+    extra_weights: Sequence[tuple[int, float]],
+    read_part: Callable[[Digest], Awaitable[Buffer]],
+    reserve_memory: Callable[[int], None],
+) -> None:
+    def convert_part(part_index: int, content: Buffer) -> WeightPart:
         features, values = decode_weight_part(content)
-        weights[features] = values
+        if extras := sorted(pair for pair in extra_weights if pair[0] % len(parts) == part_index):
+            extra_features, extra_values = map(np.array, zip(*extras, strict=True))
+            is_kept = ~np.isin(features, extra_features, kind="sort")
+            is_nonzero = extra_values.view(np.uint64) != 0
+            features, extra_features = features[is_kept], extra_features[is_nonzero]
+            indices = features.searchsorted(extra_features)
+            features = np.insert(features, indices, extra_features)
+            values = np.insert(values[is_kept], indices, extra_values[is_nonzero])
+        return builder.encode_part(features, values)
 
-    async def read_part(digest: Digest) -> None:
-        content = known_parts.get(digest) or await blobs.get_blob(digest, READ_TIMEOUT)
-        await run_blocking(scatter_part, content)
+    async def load_part(part_index: int) -> WeightPart:
+        return await run_blocking(convert_part, part_index, await read_part(parts[part_index]))
 
-    weights = np.zeros(index.feature_count)
-    await map_concurrently(read_part, index.parts, CONCURRENT_PART_COUNT)
-    for feature, weight in index.extra_weights:
-        weights[feature] = weight
-    return weights
+    with TaskSet() as tasks:
+        pending = deque[asyncio.Task[WeightPart]]()
+        for part_index in range(len(parts)):
+            stop = min(part_index + CONCURRENT_PART_COUNT, len(parts))
+            for next_index in range(part_index + len(pending), stop):
+                pending.append(tasks.start_task(load_part(next_index)))
+            await run_blocking(builder.add_part, await pending.popleft())
+            reserve_memory(builder.byte_count)
+
+
+async def _read_part(blobs: BlobClient, derived: Mapping[Digest, bytes], digest: Digest) -> Buffer:
+    return derived.get(digest) or await blobs.get_blob(digest, READ_TIMEOUT)
 
 
 def reject_retained_version(version: Version, retained: Sequence[Version]) -> None:

@@ -16,7 +16,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("files", nargs="*", metavar="FILE", help="file or directory")
     parser.add_argument("--dataset", metavar="NAME", help="an imported dataset, in place of FILE")
     model = parser.add_mutually_exclusive_group(required=True)
-    model.add_argument("--weights", type=Path, metavar="MODEL", help="model.npz")
+    model.add_argument("--weights", type=Path, metavar="MODEL", help="a model file")
     model.add_argument("--model", metavar="NAME", help="a model on the cluster")
     parser.add_argument(
         "--version", metavar="N", help="of --model: a number, latest or certified (the default)"

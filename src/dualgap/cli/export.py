@@ -14,7 +14,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         required=True,
         type=Path,
         metavar="FILE",
-        help="model.npz, or a .parquet file of the nonzero weights (index, weight)",
+        help="a .sparse or .parquet file of the nonzero weights, or a .npz file of all weights",
     )
     add_client_arguments(parser)
 

@@ -11,7 +11,7 @@ from dualgap.protocol.records import Version
 
 ACTIONS = {
     "list": "list the models with their latest and certified versions",
-    "load": "publish an exported model.npz as the next version of a model",
+    "load": "publish an exported model as the next version of a model",
     "delete": "delete all versions of a model",
 }
 COLUMNS = ("name", "latest_version", "certified_version", "committed_at")

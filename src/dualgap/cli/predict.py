@@ -17,7 +17,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         required=True,
         type=Path,
         metavar="MODEL",
-        help="model.npz; its feature specification replaces the defaults below",
+        help="a model file; its feature specification replaces the defaults below",
     )
     parser.add_argument(
         "--no-label",

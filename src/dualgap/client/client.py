@@ -42,7 +42,7 @@ from dualgap.transport.calls import Reply, Request
 
 if TYPE_CHECKING:
     from dualgap.client.models.audits import AuditReport
-    from dualgap.model.model_file import Model
+    from dualgap.model.linear_model import Model
     from dualgap.rows.sparse_rows import Rows
 
 AnyPath = str | PathLike[str]
@@ -308,7 +308,7 @@ class Client:
         return self._send_write(api.PinVersion(model, str(version), is_pinned))
 
     def upload_model(self, model: str, path: AnyPath) -> Version:
-        """Publish an exported model.npz as the next version of model, without rows or duals."""
+        """Publish an exported model as the next version of model, without rows or duals."""
         with delay_forks():
             from dualgap.client.models.uploads import upload_model
             from dualgap.model.model_file import load_model
@@ -333,13 +333,13 @@ class Client:
         return self._run_coroutine(read_trained_partitions(self._connection, version))
 
     def export_model(self, model: str, path: AnyPath, version: int | str = "certified") -> Version:
-        """Atomically write model.npz, or the nonzero weights if path ends with .parquet."""
+        """Atomically write the format that the suffix of path names: .npz, .sparse or .parquet."""
         validate_model_suffix(Path(path))
         with delay_forks():
-            from dualgap.model.model_file import encode_model, save_model
+            from dualgap.model.model_file import save_model
 
         exported, downloaded = self._download_version(model, version)
-        save_model(Path(path), encode_model(downloaded))
+        save_model(Path(path), downloaded)
         return exported
 
     def audit_version(

@@ -7,7 +7,7 @@ from typing import Any
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.errors import NotFoundError
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 from dualgap.protocol.records import Job
 from dualgap.rows.sparse_rows import Rows
 

@@ -17,7 +17,7 @@ from dualgap.client.estimator_jobs import train_on_rows
 from dualgap.client.jobs import get_certified_version
 from dualgap.client.temporary_cluster import SharedCluster, TemporaryClient, choose_worker_count
 from dualgap.errors import InvalidInputError, NotCertifiedError
-from dualgap.model.model_file import compute_sigmoid
+from dualgap.model.linear_model import compute_sigmoid
 from dualgap.model.objective import Loss
 
 try:

@@ -19,7 +19,7 @@ from dualgap.client.models.downloads import download_model
 from dualgap.client.session.connection import DEFAULT_RETRY_TIMEOUT, Connection
 from dualgap.client.session.loop_thread import LoopThread
 from dualgap.errors import ConflictError, DualgapError, InvalidInputError
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
 from dualgap.runtime.caching import cache_property
@@ -119,9 +119,16 @@ class ModelReader:
         matrix = matrix.tocsr() if scipy.sparse.issparse(matrix) else np.asarray(matrix, np.float64)
         if matrix.ndim != 2:
             raise InvalidInputError(f"matrix has shape {matrix.shape}; expected 2 dimensions")
-        if matrix.shape[1] > len(model.weights):
-            matrix = matrix[:, : len(model.weights)]
-        margins = np.asarray(matrix @ model.weights[: matrix.shape[1]] + model.intercept)
+        if matrix.shape[1] > model.feature_count:
+            matrix = matrix[:, : model.feature_count]
+        if scipy.sparse.issparse(matrix):
+            weights = model.sparse_weights.take(matrix.indices)
+            # Each entry gets a column of its own, so no array has an element for every feature.
+            parts = matrix.data, np.arange(len(weights), dtype=matrix.indptr.dtype), matrix.indptr
+            matrix = scipy.sparse.csr_array(parts, (matrix.shape[0], len(weights)))
+        else:
+            weights = model.sparse_weights.take(np.arange(matrix.shape[1]))
+        margins = np.asarray(matrix @ weights + model.intercept)
         if offsets is not None:
             if np.shape(offsets) != margins.shape:
                 raise InvalidInputError(
@@ -152,7 +159,7 @@ class ModelReader:
 
     @cache_property
     def _table_scorer(self) -> Callable[[Any, Model], NDArray[np.float64]]:
-        with delay_forks():  # Matrices need neither Numba nor pyarrow.
+        with delay_forks():  # Matrices do not need pyarrow.
             from dualgap.scoring.table_scoring import predict_table
 
         return predict_table

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError
-from dualgap.model.model_file import Model, ModelMetadata, compute_sigmoid
+from dualgap.model.linear_model import Model, ModelMetadata, compute_sigmoid
 from dualgap.rows.labels import validate_labels
 from dualgap.rows.sampling import Floats, compute_positive_fractions, correct_rows
 from dualgap.rows.sparse_rows import Rows

@@ -20,7 +20,7 @@ from dualgap.checkpoints.committed_state import (
     read_shard_weights,
 )
 from dualgap.checkpoints.duals import Duals, read_duals
-from dualgap.checkpoints.stored_models import read_model, read_weights
+from dualgap.checkpoints.stored_models import ModelCache
 from dualgap.migrations.solver_state.objective import sum_losses
 from dualgap.operations.block_groups import (
     SCAN_BATCH_SIZE,
@@ -32,7 +32,6 @@ from dualgap.operations.worker_operations import AuditSplit, SumLosses
 from dualgap.protocol.records import Dataset
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
 from dualgap.runtime.retries import retry_unavailable
-from dualgap.runtime.tasks import TaskSet
 from dualgap.solver.certificate.audit import (
     RowAudit,
     RowAuditor,
@@ -61,11 +60,18 @@ def list_owners(manifest: Manifest) -> list[str]:
 class AuditTasks:
     """rows is the source of the blocks. Both kinds verify each block against its digest."""
 
-    def __init__(self, blobs: BlobClient, rows: BlobClient | BlockCache, thread_count: int) -> None:
+    def __init__(
+        self,
+        blobs: BlobClient,
+        rows: BlobClient | BlockCache,
+        models: ModelCache,
+        thread_count: int,
+    ) -> None:
         self._blobs, self._rows, self._thread_count = blobs, rows, thread_count
+        self._models = models
 
     async def sum_losses(self, request: SumLosses) -> float:
-        blobs, model = self._blobs, await read_model(self._blobs, request.version)
+        blobs = self._blobs
         manifest = await blobs.get_record(request.version.manifest, ManifestVersion, RECORD_TIMEOUT)
         # The plan of every release has the fields of a dataset.
         plan = await blobs.get_record(manifest.plan, Dataset, RECORD_TIMEOUT)
@@ -77,7 +83,8 @@ class AuditTasks:
             return await run_blocking(sum_losses, model, rows)
 
         batches = batch_blocks(blocks[request.split_index :: request.split_count])
-        return math.fsum(await map_concurrently(sum_batch, batches, self._thread_count + 1))
+        async with self._models.open_model(request.version) as model:
+            return math.fsum(await map_concurrently(sum_batch, batches, self._thread_count + 1))
 
     async def audit_split(self, request: AuditSplit) -> tuple[RowAudit, list[bytes]]:
         """Also return an update for each shard."""
@@ -89,20 +96,17 @@ class AuditTasks:
         blocks = {block.block_id: block for block in chain.from_iterable(partitions)}
         decoding_threads = Threads(self._thread_count)
 
-        async def create_auditor() -> RowAuditor:
-            index, threads = create_weight_index(plan, manifest), Threads(self._thread_count)
-            weights = await read_weights(self._blobs, index)
-            return RowAuditor(plan.problem, manifest.solver, weights, index.intercept, threads)
-
         async def add_batch(duals: dict[int, Duals], batch: list[Block]) -> None:
             contents = await self._read_rows(batch)
             rows = await run_blocking(decode_groups, batch, contents, decoding_threads)
             block_duals = [duals[block.block_id] for block in batch]
             selection = list(map(select_block, batch))
-            await run_blocking((await auditor).add_groups, rows, selection, block_duals)
+            await run_blocking(auditor.add_groups, rows, selection, block_duals)
 
-        with TaskSet() as tasks:
-            auditor = tasks.start_task(create_auditor())
+        index, threads = create_weight_index(plan, manifest), Threads(self._thread_count)
+        async with self._models.open_weights(index) as weights:
+            arguments = plan.problem, manifest.solver, weights, index.intercept, threads
+            auditor = await run_blocking(RowAuditor, *arguments)
             # A chunk of duals may span any blocks of its group, so each group's are read at once.
             for group in groups:
                 read = partial(read_duals, self._blobs, [group], blocks, READ_TIMEOUT)
@@ -110,7 +114,7 @@ class AuditTasks:
                 members = (blocks[block_id] for block_id in group.block_ids)
                 batches = batch_blocks(members, 2 * SCAN_BATCH_SIZE * self._thread_count)
                 await map_concurrently(add_blocks, batches, CONCURRENT_BATCH_COUNT)
-            return await run_blocking((await auditor).finish_audit)
+            return await run_blocking(auditor.finish_audit)
 
     async def audit_shard(
         self, digest: Digest, index: int, updates: Iterable[Callable[[], Awaitable[Buffer]]]

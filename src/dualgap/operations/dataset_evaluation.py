@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from dualgap.checkpoints.committed_state import read_blocks
-from dualgap.checkpoints.stored_models import read_weight_index
+from dualgap.checkpoints.stored_models import estimate_weight_count, read_weight_index
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.model.metrics import merge_metric_sums
 from dualgap.model.objective import Loss
@@ -16,7 +16,7 @@ from dualgap.schema.specification import FeatureSpecification, require_same_spec
 from dualgap.storage.blob_client import BlobClient
 
 # Each worker reads the whole model, which must not cost more than its share of the rows does.
-MIN_SPLIT_SIZE_PER_FEATURE = 20
+MIN_SPLIT_SIZE_PER_WEIGHT = 20
 
 
 def validate_dataset(
@@ -47,7 +47,7 @@ async def evaluate_dataset(
     blocks = await read_blocks(blobs, dataset.partitions)
     split_size = max(
         math.ceil(sum(map(measure_block, blocks)) / len(workers)),
-        MIN_SPLIT_SIZE_PER_FEATURE * index.feature_count,
+        MIN_SPLIT_SIZE_PER_WEIGHT * await estimate_weight_count(blobs, version),
         SCAN_BATCH_SIZE,
     )
     requests = [

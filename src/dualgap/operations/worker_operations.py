@@ -7,8 +7,8 @@ and the client repeats the same request, so that a failed worker is told apart f
 import msgspec
 
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
+from dualgap.model.linear_model import ModelMetadata
 from dualgap.model.metrics import MetricSums
-from dualgap.model.model_file import ModelMetadata
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import Partition, Version
 from dualgap.schema.specification import ReadOptions

@@ -1,6 +1,6 @@
 """Labelled sparse rows in memory."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -121,16 +121,15 @@ def slice_rows(rows: Rows, start: int, stop: int) -> Rows:
 
 
 def compute_margins(
-    rows: Rows, weights: NDArray[np.float64], intercept: float
+    rows: Rows, take_weights: Callable[[NDArray[np.int32]], NDArray[np.float64]], intercept: float
 ) -> NDArray[np.float64]:
-    """Return x_i.weights + intercept + base margin. An index >= len(weights) has weight 0."""
+    """Return x_i.weights + intercept + base margin."""
     margins = _compute_margins(
         rows.binary_offsets,
-        rows.binary_indices,
+        take_weights(rows.binary_indices),
         rows.valued_offsets,
-        rows.valued_indices,
+        take_weights(rows.valued_indices),
         rows.values,
-        weights,
         float(intercept),
     )
     return margins if rows.base_margins is None else margins + rows.base_margins
@@ -139,21 +138,18 @@ def compute_margins(
 @compile_lazy_kernel
 def _compute_margins(
     binary_offsets: NDArray[np.int64],
-    binary_indices: NDArray[np.int32],
+    binary_weights: NDArray[np.float64],
     valued_offsets: NDArray[np.int64],
-    valued_indices: NDArray[np.int32],
+    valued_weights: NDArray[np.float64],
     values: NDArray[np.float64],
-    weights: NDArray[np.float64],
     intercept: float,
 ) -> NDArray[np.float64]:
     margins = np.empty(len(binary_offsets) - 1)
     for row in range(len(margins)):
         margin = intercept
         for entry in range(binary_offsets[row], binary_offsets[row + 1]):
-            if binary_indices[entry] < len(weights):
-                margin += weights[binary_indices[entry]]
+            margin += binary_weights[entry]
         for entry in range(valued_offsets[row], valued_offsets[row + 1]):
-            if valued_indices[entry] < len(weights):
-                margin += weights[valued_indices[entry]] * values[entry]
+            margin += valued_weights[entry] * values[entry]
         margins[row] = margin
     return margins

@@ -12,7 +12,7 @@ from typing import BinaryIO
 from dualgap.errors import InvalidInputError
 
 # A path without a suffix, such as /dev/stdout, receives the npz format.
-MODEL_SUFFIXES = ".npz", ".parquet"
+MODEL_SUFFIXES = ".npz", ".sparse", ".parquet"
 
 
 def validate_model_suffix(path: Path) -> None:

@@ -13,8 +13,8 @@ from dualgap.files.locations import AnyLocation, list_locations
 from dualgap.formats.readers import list_partition_files, open_source, read_batches
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
 from dualgap.model import metrics
+from dualgap.model.linear_model import Model, ModelMetadata
 from dualgap.model.metrics import MetricSums, merge_metric_sums, sum_metrics
-from dualgap.model.model_file import Model, ModelMetadata
 from dualgap.rows.sampling import Floats, validate_sampling_rate
 from dualgap.runtime.parallel import count_cores
 from dualgap.schema.specification import ReadOptions

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from dualgap.files.locations import AnyLocation, list_locations
 from dualgap.formats.readers import list_partition_files, open_source, read_source
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 from dualgap.runtime.parallel import count_cores
 from dualgap.schema.specification import ReadOptions

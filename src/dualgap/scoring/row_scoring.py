@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 from mmh3 import mmh3_32_uintdigest
@@ -20,7 +20,7 @@ from dualgap.formats.tables.python_cells import (
     validate_cross_size,
 )
 from dualgap.migrations.hashing.rows import hash_legacy_categories
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 from dualgap.schema.column_types import NULL_TEXT, hash_category
 from dualgap.schema.specification import FIRST_TYPED_VERSION, FeatureSpecification
 
@@ -43,9 +43,8 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     """Score a mapping from column names to cells, as predict_table scores a table of that row."""
     specification = model.metadata.specification
     hashing = get_hashing(specification)
-    get_weight: Callable[[int], Any] = model.weights.data.__getitem__
-    modulus = hashing.modulus
-    if len(model.weights) < modulus:
+    get_weight, modulus = model.sparse_weights.get_weight, hashing.modulus
+    if model.sparse_weights.feature_count < modulus:
         get_weight = functools.partial(_get_weight_or_zero, model)
     layout = _find_layout(specification, tuple(row))
     margin = model.intercept
@@ -120,7 +119,7 @@ def _cross_keys(column_keys: Mapping[str, list[int]], cross: tuple[str, ...]) ->
 
 
 def _get_weight_or_zero(model: Model, index: int) -> float:
-    return float(model.weights[index]) if index < len(model.weights) else 0.0
+    return model.sparse_weights.get_weight(index) if index < model.feature_count else 0.0
 
 
 @functools.lru_cache(maxsize=64)

@@ -17,7 +17,7 @@ from dualgap.formats.tables.hashing import ObjectColumn, hash_columns
 from dualgap.formats.tables.python_cells import convert_number, find_columns, select_field
 from dualgap.migrations.hashing.cells import PANDAS_TYPE_NAMES, convert_objects
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 from dualgap.runtime.parallel import count_cores, run_in_order
 from dualgap.schema.specification import FIRST_TYPED_VERSION, FeatureSpecification

@@ -1,48 +1,66 @@
-"""Builds model.npz files from stored weights, once for all concurrent readers."""
+"""Streams model files from the stored weights, which all concurrent readers share."""
 
-import asyncio
 import contextlib
+from collections.abc import AsyncIterator, Generator
+from typing import NamedTuple
 
-from dualgap.checkpoints.stored_models import read_model, read_weight_index, reject_retained_version
-from dualgap.errors import CollectedError, MissingBlobError
-from dualgap.model.model_file import encode_model
+import xxhash
+
+from dualgap.checkpoints.stored_models import ModelCache, reject_retained_version
+from dualgap.errors import CollectedError
+from dualgap.model.linear_model import Model
+from dualgap.model.model_file import Envelope, create_envelope
 from dualgap.node.leader_link import LeaderLink
 from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.records import Version
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.runtime.tasks import TaskCache
-from dualgap.storage.digests import Digest, compute_digest
-from dualgap.training.memory import require_memory
 
-CACHED_FILE_COUNT = 2
-# A float64 in the model and in each cached file.
-BYTES_PER_FEATURE = 8 * (1 + CACHED_FILE_COUNT)
+IDLE_MODEL_COUNT, CACHED_ENVELOPE_COUNT = 2, 16
+# The rest is for the shards of a job.
+MODEL_MEMORY_FRACTION = 0.5
+
+
+class ModelFile(NamedTuple):
+    """Each step of chunks may compute for some time."""
+
+    chunks: Generator[bytes | memoryview, None, None]
+    byte_count: int
+    digest: str
 
 
 class ModelFiles:
     def __init__(self, link: LeaderLink) -> None:
         self._link = link
-        self._files = TaskCache[Version, tuple[bytes, Digest]](CACHED_FILE_COUNT)
-        # One build at a time bounds memory: a model with 5e7 features takes 400 MB.
-        self._build_lock = asyncio.Lock()
+        memory, owner = link.identity.memory_byte_count, f"server {link.identity.node_id}"
+        self._models = ModelCache(
+            link.blobs, memory, MODEL_MEMORY_FRACTION, IDLE_MODEL_COUNT, owner
+        )
+        self._files = TaskCache[tuple[Version, str], tuple[Envelope, int, str]](
+            CACHED_ENVELOPE_COUNT
+        )
 
-    async def get_file(self, model: str, selector: str) -> tuple[bytes, Digest]:
-        """Return the content and digest of a committed version's file."""
-        version = await self._link.call_coordinator(GetVersion(model, selector))
+    @contextlib.asynccontextmanager
+    async def open_file(
+        self, name: str, selector: str, file_format: str
+    ) -> AsyncIterator[ModelFile]:
+        """Yield the file of a committed version."""
+        version = await self._link.call_coordinator(GetVersion(name, selector))
         try:
-            return await self._files.get_result(version, lambda: self._build_file(version))
+            async with self._models.open_model(version) as model:
+                envelope, byte_count, digest = await self._files.get_result(
+                    (version, file_format), lambda: run_blocking(_describe_file, model, file_format)
+                )
+                yield ModelFile(envelope.iterate_file(model.sparse_weights), byte_count, digest)
         except CollectedError:
-            request = ListVersions(model, unreadable_version=version.version)
+            request = ListVersions(name, unreadable_version=version.version)
             reject_retained_version(version, await self._link.call_coordinator(request))
             raise
 
-    async def _build_file(self, version: Version) -> tuple[bytes, Digest]:
-        # A job's admission counts only the nonempty columns, but the file has every feature.
-        with contextlib.suppress(MissingBlobError):  # read_model reports it.
-            count = (await read_weight_index(self._link.blobs, version)).feature_count
-            node, subject = self._link.identity, f"the {count} weights of the model file"
-            owner = f"server {node.node_id} has"
-            require_memory(BYTES_PER_FEATURE * count, node.memory_byte_count, subject, owner)
-        async with self._build_lock:
-            content = await run_blocking(encode_model, await read_model(self._link.blobs, version))
-            return content, await run_blocking(compute_digest, content)
+
+def _describe_file(model: Model, file_format: str) -> tuple[Envelope, int, str]:
+    envelope, byte_count, digest = create_envelope(model, file_format), 0, xxhash.xxh3_128()
+    for chunk in envelope.iterate_file(model.sparse_weights):
+        byte_count += len(chunk)
+        digest.update(chunk)
+    return envelope, byte_count, digest.hexdigest()

@@ -10,7 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from dualgap.checkpoints.stored_models import read_model
+from dualgap.checkpoints.stored_models import ModelCache
 from dualgap.model.metrics import MetricSums, compute_metric_sums, merge_metric_sums
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
@@ -37,9 +37,9 @@ from dualgap.runtime.concurrency import (
     start_shared_task,
 )
 from dualgap.solver.certificate.audit import ShardAudit
-from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
 from dualgap.training.manifest import Block
+from dualgap.training.memory import MAX_MEMORY_FRACTION
 from dualgap.transport.calls import Access, Network
 from dualgap.worker.import_directory import ImportDirectory
 
@@ -63,12 +63,13 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
 
     blobs, operations = link.blobs, _PolledOperations()
     files = ImportDirectory(context, blobs)
-    audits = AuditTasks(blobs, block_cache, context.thread_count)
+    models = ModelCache(blobs, context.memory_byte_count, 1 - MAX_MEMORY_FRACTION)
+    audits = AuditTasks(blobs, block_cache, models, context.thread_count)
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
         DescribeWorkerFile: files.describe_file,
         ImportWorkerFile: files.import_file,
-        EvaluateVersion: partial(_evaluate_version, blobs, block_cache),
+        EvaluateVersion: partial(_evaluate_version, models, block_cache),
         SumLosses: audits.sum_losses,
         AuditShard: partial(_audit_shard, context.network, audits),
     }
@@ -135,10 +136,8 @@ async def _audit_shard(network: Network, audits: AuditTasks, request: AuditShard
 
 
 async def _evaluate_version(
-    blobs: BlobClient, block_cache: BlockCache, request: EvaluateVersion
+    models: ModelCache, block_cache: BlockCache, request: EvaluateVersion
 ) -> BlockMetrics:
-    model = await read_model(blobs, request.version)
-
     async def evaluate_batch(blocks: list[Block]) -> MetricSums:
         locations = [block.reference.location for block in blocks]
         contents = await block_cache.get_ranges(locations, READ_TIMEOUT)
@@ -148,5 +147,6 @@ async def _evaluate_version(
 
     runs = groupby(request.blocks, lambda block: block.negative_sampling_rate)
     batches = [batch for _, blocks in runs for batch in batch_blocks(blocks)]
-    parts = await map_concurrently(evaluate_batch, batches, CONCURRENT_BATCH_COUNT)
+    async with models.open_model(request.version) as model:
+        parts = await map_concurrently(evaluate_batch, batches, CONCURRENT_BATCH_COUNT)
     return BlockMetrics(model.metadata, await run_blocking(merge_metric_sums, parts))

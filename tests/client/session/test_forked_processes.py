@@ -159,12 +159,12 @@ import_file()
 @pytest.mark.parametrize("fork", ["os.fork", "fork_without_handlers"])
 def test_child_computes_a_property_that_another_thread_was_computing(fork):
     program = f"""
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 
 model = Model([0, 1], 0, None)
-with mock.patch("numpy.count_nonzero", block_thread):
-    start_blocked_thread(lambda: model.weight_density)
+with mock.patch.object(model.sparse_weights, "create_dense_array", block_thread):
+    start_blocked_thread(lambda: model.weights)
 continue_in_child({fork})
-print(model.weight_density)
+print(model.weights.mean())
 """
     assert run_program(program) == "0.5"

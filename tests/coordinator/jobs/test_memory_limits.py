@@ -161,7 +161,7 @@ def test_server_refuses_a_model_file_that_exceeds_its_memory(monkeypatch):
         server.restart_with_store(server.metadata)
         await asyncio.sleep(5)
         request = DownloadModel("model", "certified")
-        with pytest.raises(InvalidInputError, match="memory, but server server-0 has"):
+        with pytest.raises(InvalidInputError, match=r"more memory than .* server server-0 has"):
             await cluster.simulation.client.network.call(server.address, request, 5.0)
 
     cluster.simulation.run_scenario(download_model)

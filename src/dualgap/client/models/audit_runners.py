@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 from dualgap.checkpoints.committed_state import CONCURRENT_SHARD_READS
+from dualgap.checkpoints.stored_models import ModelCache
 from dualgap.client.session.connection import Connection
 from dualgap.errors import UnavailableError
 from dualgap.operations.audit_tasks import AuditTasks, list_owners
@@ -35,7 +36,8 @@ MAX_ATTEMPT_COUNT = 3
 
 class LocalRunner:
     def __init__(self, connection: Connection) -> None:
-        self._tasks = AuditTasks(connection.blobs, connection.blobs, count_cores())
+        blobs = connection.blobs
+        self._tasks = AuditTasks(blobs, blobs, ModelCache(blobs), count_cores())
 
     async def sum_losses(self, version: Version) -> float:
         return await self._tasks.sum_losses(SumLosses("", version, 0, 1))

@@ -3,7 +3,7 @@
 from dualgap.checkpoints.stored_models import read_model, reject_retained_version
 from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, UnavailableError
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.records import Dataset, Partition, Version
 from dualgap.runtime.fork_locks import delay_forks

@@ -1,19 +1,20 @@
 """Stores an exported model as a version."""
 
-import numpy as np
+from itertools import islice, starmap
 
 from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
 from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
+from dualgap.model.sparse_weights import Integers
+from dualgap.model.weight_codes import Floats
 from dualgap.protocol.api import IMPORT_LEASE_SECONDS, AddVersion
 from dualgap.protocol.records import Version
 from dualgap.protocol.validation import validate_name
-from dualgap.runtime.concurrency import map_concurrently, run_blocking
+from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.storage.digests import Digest
 from dualgap.storage.weights import WeightIndex, encode_weight_part
 
-FEATURES_PER_PART = 2**20
 CONCURRENT_PART_COUNT = 4
 
 
@@ -26,16 +27,17 @@ async def upload_model(connection: Connection, name: str, model: Model) -> Versi
         )
 
     async def write_weights(lease: RenewedLease) -> Version:
-        async def write_part(start: int) -> Digest:
-            values = model.weights[start : start + FEATURES_PER_PART]
-            content = await run_blocking(encode_weight_part, start + np.arange(len(values)), values)
+        async def write_part(features: Integers, values: Floats) -> Digest:
+            content = await run_blocking(encode_weight_part, features, values)
             return await blobs.put_blob(content, lease.write_sequence, IMPORT_LEASE_SECONDS)
 
-        starts = range(0, len(model.weights), FEATURES_PER_PART)
+        batches, parts = model.sparse_weights.iterate_batches(), []
+        while group := await run_blocking(lambda: list(islice(batches, CONCURRENT_PART_COUNT))):
+            parts += await gather_results(starmap(write_part, group))
         index = WeightIndex(
-            len(model.weights),
+            model.feature_count,
             model.intercept,
-            tuple(await map_concurrently(write_part, starts, CONCURRENT_PART_COUNT)),
+            tuple(parts),
             metadata.objective,
             metadata.specification,
             metadata.row_count,

@@ -5,6 +5,7 @@ import itertools
 import re
 import uuid
 from typing import Any
+from urllib.parse import urlencode
 
 import msgspec
 from aiohttp import web
@@ -74,6 +75,8 @@ class HttpApi:
         address = await self._choose_server()
         path = f"/v1/models/{version.model}/versions/{version.version}/weights"
         query = f"{CLUSTER_PARAMETER}={await self._coordinator.get_cluster_tag()}"
+        if "format" in request.query:
+            query += "&" + urlencode({"format": request.query["format"]})
         location = f"{self._coordinator.context.scheme}://{address}{path}?{query}"
         return web.Response(status=307, headers={"Location": location})
 

@@ -19,7 +19,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.migrations.hashing.categories import WHOLE_NUMBER, format_category
 from dualgap.migrations.hashing.cells import encode_texts
 from dualgap.migrations.hashing.tables import hash_keys
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 from dualgap.schema.specification import ReadOptions
 
 BOOLEAN_SPELLINGS = ("true", "false"), ("True", "False"), ("TRUE", "FALSE")
@@ -120,7 +120,8 @@ def _count_weights(texts: Iterable[str], name: str, model: Model) -> int:
     hashing = model.metadata.specification.hashing
     assert hashing
     indices = hash_keys([f"{name}={text}".encode() for text in texts], hashing).tolist()
-    return sum(index < len(model.weights) and bool(model.weights[index]) for index in indices)
+    get_weight = model.sparse_weights.get_weight
+    return sum(index < model.feature_count and bool(get_weight(index)) for index in indices)
 
 
 def _compute_collision_probability(weight_count: int, key_count: int, model: Model) -> float:

@@ -8,7 +8,7 @@ from mmh3 import mmh3_32_uintdigest
 from dualgap.migrations.hashing.categories import CROSS_SEPARATOR, format_category
 from dualgap.migrations.hashing.cells import format_cell
 from dualgap.migrations.hashing.legacy_keys import validate_spellings
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 
 BOOLEAN_LENGTH = len("false")
 

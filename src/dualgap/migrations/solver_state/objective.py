@@ -3,19 +3,19 @@
 import numpy as np
 
 from dualgap.migrations.solver_state.model_function import Floats, Integers
-from dualgap.model.model_file import Model
+from dualgap.model.linear_model import Model
 from dualgap.rows.sparse_rows import Rows
 from dualgap.runtime.kernels import compile_lazy_kernel
 
 
 def sum_losses(model: Model, rows: Rows) -> float:
-    weights, class_labels = model.weights, model.metadata.class_labels
+    weights, class_labels = model.sparse_weights, model.metadata.class_labels
     margins, errors = np.full(rows.row_count, model.intercept), np.zeros(rows.row_count)
     label_factors = np.full(rows.row_count, 0.0 if class_labels else -1.0)
     for terms in (
         (np.arange(rows.row_count + 1), label_factors, rows.labels),
-        (rows.binary_offsets, weights[rows.binary_indices], np.ones(len(rows.binary_indices))),
-        (rows.valued_offsets, weights[rows.valued_indices], rows.values),
+        (rows.binary_offsets, weights.take(rows.binary_indices), np.ones(len(rows.binary_indices))),
+        (rows.valued_offsets, weights.take(rows.valued_indices), rows.values),
     ):
         _add_products(margins, errors, *(np.require(array, requirements="W") for array in terms))
     margins += errors

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from dualgap.model.sparse_weights import SparseWeights
 from dualgap.solver.certificate.bounds import (
     Bounds,
     compute_bounds,
@@ -66,14 +67,15 @@ class RowAuditor:
         self,
         problem: Problem,
         state: SolverState,
-        weights: Floats,
+        weights: SparseWeights,
         intercept: float,
         threads: Threads,
     ) -> None:
         self._problem, self._weights = problem, weights
         self._repair = choose_dual_repair(problem, state)
         self._dense_weights = np.append(
-            [intercept] * problem.objective.fit_intercept, weights[list(problem.dense_features)]
+            [intercept] * problem.objective.fit_intercept,
+            weights.take(np.array(problem.dense_features, np.int64)),
         )
         self._matrix = LocalMatrix(problem.dense_features, threads)
         # Pages that no feature reaches take no memory, and growing the array would copy it.

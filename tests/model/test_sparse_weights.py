@@ -1,0 +1,139 @@
+"""Sparse weights and every model file reproduce a dense array bit for bit."""
+
+import dataclasses
+import io
+import pickle
+import struct
+import zlib
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from dualgap.errors import InvalidInputError
+from dualgap.model import sparse_weights
+from dualgap.model.model_file import decode_model, load_model, save_model
+from dualgap.model.sparse_weights import KeyOrderError, WeightBuilder, convert_dense_array
+from tests.formats.comparison import create_model, encode_model
+
+SPECIAL_VALUES = [-0.0, 5e-324, 2.0**-41, 2.0**-40, 2.0**22, -(2.0**22), 2.0**23, -(2.0**23), 1e150]
+
+
+def create_dense_weights(feature_count, density, exception_share):
+    generator = np.random.default_rng(feature_count)
+    weights = generator.integers(-300, 300, feature_count) * 2.0**-12
+    is_exception = generator.random(feature_count) < exception_share
+    weights[is_exception] = generator.normal(size=is_exception.sum())
+    weights[generator.integers(feature_count, size=len(SPECIAL_VALUES))] = SPECIAL_VALUES
+    return np.where(generator.random(feature_count) < density, weights, 0.0)
+
+
+def create_sparse_weights(dense, segment_count):
+    builder = WeightBuilder(len(dense), segment_count)
+    features = np.flatnonzero(dense.view(np.uint64))
+    for segment in range(segment_count):
+        for part in np.array_split(features[features % segment_count == segment], 3):
+            builder.add_part(builder.encode_part(part, dense[part]))
+    return builder.create_weights()
+
+
+@pytest.fixture(params=[(1, 1), (1025, 1), (40_001, 7), (5, 9)], ids=str)
+def shape(request, monkeypatch):
+    monkeypatch.setattr(sparse_weights, "BATCH_SIZE", 2**12)
+    monkeypatch.setattr("dualgap.model.dense_file.BATCH_SIZE", 1000)
+    return request.param
+
+
+@pytest.mark.parametrize("max_dense_count", [0, 2**22])
+@pytest.mark.parametrize(("density", "exception_share"), [(0, 0), (0.01, 0.5), (1, 0.01), (1, 1)])
+def test_every_form_has_the_same_bits(
+    shape, density, exception_share, max_dense_count, monkeypatch, tmp_path
+):
+    monkeypatch.setattr(sparse_weights, "MAX_DENSE_FEATURE_COUNT", max_dense_count)
+    dense = create_dense_weights(shape[0], density, exception_share)
+    weights, expected = create_sparse_weights(dense, shape[1]), dense.tobytes()
+    assert weights.take(np.arange(len(dense) + 2000)).tobytes() == expected + bytes(16_000)
+    assert np.array(list(map(weights.get_weight, range(len(dense))))).tobytes() == expected
+    assert weights.compute_norms() == convert_dense_array(dense).compute_norms()
+    assert weights.compute_norms() == pytest.approx((abs(dense).sum(), dense @ dense), rel=1e-12)
+    model = dataclasses.replace(create_model([]), sparse_weights=weights)
+    assert pickle.loads(pickle.dumps(model)).weights.tobytes() == expected
+    for suffix in (".npz", ".sparse", ".parquet"):
+        save_model(path := tmp_path / f"model{suffix}", model)
+        loaded = load_model(path)
+        assert (loaded.weights.tobytes(), loaded.intercept) == (expected, model.intercept)
+        assert loaded.metadata == model.metadata
+    assert np.load(tmp_path / "model.npz")["weights"].tobytes() == expected
+    assert (np.diff(pq.read_table(tmp_path / "model.parquet")["index"]) > 0).all()
+
+
+def test_streamed_archive_equals_that_of_numpy():
+    content, stream = encode_model(create_model(create_dense_weights(3000, 0.5, 0.5))), io.BytesIO()
+    np.savez(stream, **np.load(io.BytesIO(content)))
+    assert content == stream.getvalue()
+
+
+def test_quantized_weights_take_two_bytes_and_an_index():
+    count = 2**23
+    weights = convert_dense_array((np.arange(count) % 1023 + 1) * -(2.0**-20))
+    assert weights.byte_count < 2.3 * count
+
+
+@pytest.mark.parametrize("parts", [[[3, 3]], [[4, 3]], [[3], [3]], [[1, 4], [2]], [[99], [3]]])
+def test_builder_refuses_keys_that_do_not_ascend(parts):
+    builder = WeightBuilder(100)
+    with pytest.raises(KeyOrderError):
+        for part in parts:
+            builder.add_part(builder.encode_part(np.array(part), np.ones(len(part))))
+
+
+def test_sparse_file_follows_its_documentation():
+    dense = create_dense_weights(5000, 0.2, 0.1)
+    model = dataclasses.replace(create_model([]), sparse_weights=create_sparse_weights(dense, 3))
+    stream = io.BytesIO(content := encode_model(model, ".sparse"))
+
+    def read_numbers(code, count):
+        return struct.unpack(f"<{count}{code}", stream.read(count * struct.calcsize(code)))
+
+    assert stream.read(8) == b"DGSPARSE"
+    version, feature_count, segment_count, metadata_length = read_numbers("i", 4)
+    assert (version, *read_numbers("d", 1)) == (1, model.intercept)
+    assert stream.read(metadata_length).startswith(b'{"model":"clicks"')
+    keys = [0]
+    for _ in range(7):
+        pairs = zip(keys, read_numbers("I", len(keys)), strict=True)
+        keys = [32 * key + bit for key, word in pairs for bit in range(32) if word >> bit & 1]
+    length, actual = 1024 * -(-feature_count // (1024 * segment_count)), np.zeros(feature_count)
+    for key, code in zip(keys, read_numbers("H", len(keys)), strict=True):
+        value = (-1) ** (code >> 15) * (512 + code % 512) * 2.0 ** ((code >> 9) % 64 - 49)
+        feature = key % length * segment_count + key // length
+        actual[feature] = value if code < 0xFE00 else read_numbers("d", 1)[0]
+    assert actual.tobytes() == dense.tobytes()
+    assert (read_numbers("I", 1), stream.read()) == ((zlib.crc32(content[:-4]),), b"")
+
+
+def test_damaged_sparse_file_is_refused():
+    content = encode_model(create_model([0, 1.5, 0.1]), ".sparse")
+    for offset in range(len(content)):
+        flipped = content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]
+        for invalid in (flipped, content[:offset]):
+            with pytest.raises(InvalidInputError, match="not a valid model"):
+                decode_model(invalid)
+    for body in (content[:-5], content, content[:12] + struct.pack("<i", 2) + content[16:-4]):
+        with pytest.raises(InvalidInputError, match=r"truncated|after the weights|feature_count=2"):
+            decode_model(body + struct.pack("<I", zlib.crc32(body)))
+
+
+@pytest.mark.parametrize(
+    ("indices", "message"),
+    [([2, 1], "ascend"), ([1, 3], "feature_count=3"), ([-1, 1], "feature_count=3")],
+)
+def test_edited_parquet_file_is_refused(tmp_path, indices, message):
+    save_model(path := tmp_path / "model.parquet", create_model([0, 1, 2]))
+    pq.write_table(pa.table([indices, [1.0, 2.0]], schema=pq.read_schema(path)), path)
+    with pytest.raises(InvalidInputError, match=message):
+        load_model(path)
+    pq.write_table(pa.table({"label": [1]}), path)
+    with pytest.raises(InvalidInputError, match="no format_version"):
+        load_model(path)
