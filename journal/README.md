@@ -106,5 +106,6 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [safety-review.md](safety-review.md) | Safety faults of the first version | Record |
 | [release.md](release.md) | Checks of 0.2.0 | Record |
 | [promise_check_0.2.0.md](promise_check_0.2.0.md) | Independent check of the promises before 0.2.0 | Record |
+| [promise_check_0.4.0.md](promise_check_0.4.0.md) | Independent check of the durability protocol before 0.4.0 | Record |
 | [recorded-limits.md](recorded-limits.md) | Which limits of 0.2.0 are bugs | Record |
 | [cost-of-0.3.0.md](cost-of-0.3.0.md) | What the corrections of 0.3.0 cost | Record |

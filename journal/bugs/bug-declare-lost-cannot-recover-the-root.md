@@ -25,3 +25,4 @@ an earlier release committed it, or if SQLite refused that write and accepted th
 have an older root until its next garbage collection, but continuing from that would undo acknowledged commits.
 
 **Closed** by [one durability protocol](../one-durability-protocol.md).
+A root of 0.1.0 or 0.2.0 that is lost before the upgrade remains a [stated limit](../promise_check_0.4.0.md).
