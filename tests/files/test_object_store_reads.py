@@ -18,7 +18,6 @@ from dualgap.files.locations import parse_location
 from dualgap.files.remote_file import HIDDEN_S3_STATUS_MESSAGE, iterate_with_retries
 from dualgap.formats import parquet
 from dualgap.ingest.source_files import describe_file
-from dualgap.operations.worker_operations import ListWorkerFiles
 from dualgap.schema.specification import ReadOptions
 from dualgap.worker.file_listing import create_listing
 from tests.cli.test_remote_input import Bucket
@@ -87,17 +86,9 @@ def test_failed_gcs_listing_is_not_a_missing_prefix(server, status, error):
         list_partition_files([format_uri(server, "gs", "day")])
     directory = parse_location(format_uri(server, "gs", ""))
     with pytest.raises(error, match="google::cloud::Status"):
-        create_listing(
-            directory,
-            ListWorkerFiles(operation_id="listing", node_id="worker-0", paths=("day",)),
-            "",
-        )
+        create_listing(directory, ("day",))
     server.listing_status = 200
-    listing = create_listing(
-        directory,
-        ListWorkerFiles(operation_id="listing", node_id="worker-0", paths=("day", "absent")),
-        "",
-    )
+    listing = create_listing(directory, ("day", "absent"))
     assert ([file.name for file in listing.files], listing.missing_paths) == (
         ["day/part"],
         ("absent",),
