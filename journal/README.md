@@ -60,8 +60,9 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [input.md](input.md) | Readers, blocks and the generator | Current |
 | [table-input.md](table-input.md) | Keys of values, and column roles | Current for roles. Its keys are those of hashing versions before 4 |
 | [hashing-version-4.md](hashing-version-4.md) | Column types, and keys that never reinterpret text | Current |
-| [hashing-trial.md](hashing-trial.md) | Hashing version 4 and the upgrade in hourly pipelines | Current |
+| [hashing-trial.md](hashing-trial.md) | Hashing version 4 and the upgrade in hourly pipelines | Current. Two open finds are closed by changing-columns.md |
 | [hashing-conformance.md](hashing-conformance.md) | Checking hashing version 4 from its page alone | Current |
+| [changing-columns.md](changing-columns.md) | `--feature-columns`, and adding a column or a cross | Current |
 | [scoring-without-weights.md](scoring-without-weights.md) | The layout of a scored file | Current |
 | [files-of-other-tools.md](files-of-other-tools.md) | Side files, and gaps of pyarrow's S3 client | Current |
 | [repeated-walks.md](repeated-walks.md) | Listing directories while files move | Current |

@@ -84,6 +84,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         "restored_partition_count": len(result.restored),
         "deleted_partition_count": len(result.deleted),
         "kept_partition_count": len(result.missing),
+        "absent_columns": sorted(result.absent_columns),
         "import_seconds": import_seconds,
     }
     if arguments.dry_run:

@@ -54,6 +54,7 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         "--offset-column", metavar="COLUMN", help="a number that is added to each row's margin"
     )
     for option, description in (
+        ("--feature-columns", "only these are features; one that a file lacks is missing"),
         ("--numeric-columns", "columns whose cells are feature values"),
         ("--categorical-columns", "columns of numbers that are identifiers"),
         ("--string-columns", "categorical columns whose text is never parsed as another type"),

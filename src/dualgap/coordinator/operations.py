@@ -144,7 +144,7 @@ class Operations:
         if not partitions.keys() >= set(identities):
             raise NotFoundError(f"partitions of {owner} were deleted during the import")
         ordered = tuple(partitions[identity] for identity in identities)
-        updated = replace(dataset, specification=specification, partitions=ordered)
+        updated = replace(dataset.extend_specification(specification), partitions=ordered)
         if updated != dataset:
             await self._store_dataset(request, updated, request.write_sequence)
         else:
@@ -213,7 +213,9 @@ class Operations:
         candidates: tuple[Candidate, ...] = ()
         held_datasets = {}
         if (name := options.validation_dataset) is not None:
-            specification = datasets[options.datasets[0]].specification
+            specification = merge_specifications(
+                (f"dataset {key!r}", datasets[key].specification) for key in options.datasets
+            )
             holdout = await self._reader.read_dataset(root, name)
             validate_dataset(name, holdout, specification, options.loss)
             weight_sum = await run_blocking(compute_weight_sum, options, datasets)

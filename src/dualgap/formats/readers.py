@@ -44,6 +44,7 @@ class SourceProperties(NamedTuple):
     alternative_parameters: list[dict[str, str]]
     label_ranges: dict[str, tuple[float, float]]
     vector_sizes: dict[str, int]
+    absent_columns: tuple[str, ...]
 
 
 def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties:
@@ -60,6 +61,7 @@ def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties
         source.alternative_parameters,
         label_ranges,
         vector_sizes,
+        source.absent_columns,
     )
 
 
@@ -103,6 +105,10 @@ def open_source(
         require_same_specification(
             source.specification, model_specification, str(path), "the model"
         )
+        if names := ",".join(source.absent_columns):
+            logger.warning(
+                "absent columns are missing in every row file=%s columns=%s", path, names
+            )
     return source
 
 

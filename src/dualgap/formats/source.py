@@ -24,6 +24,7 @@ from dualgap.schema.specification import (
 
 LABEL_OPTIONS = ("label_column", "weight_column", "offset_column")
 HASHING_OPTIONS = (
+    "feature_columns",
     "numeric_columns",
     "categorical_columns",
     "string_columns",
@@ -64,6 +65,10 @@ class ReadRequest:
         hashing = self.known_specification.hashing
         default_version = hashing.version if hashing else DEFAULT_HASHING_VERSION
         return self.options.hashing_version or default_version
+
+    @property
+    def has_optional_columns(self) -> bool:
+        return bool(self.options.feature_columns or self.known_specification.has_optional_columns)
 
     @property
     def infers_roles(self) -> bool:
@@ -122,6 +127,7 @@ class Source(ABC):
 
     specification: FeatureSpecification
     feature_count = 0  # As declared by the file or by the hash modulus.
+    absent_columns: tuple[str, ...] = ()  # The optional columns that the file lacks.
     position_unit = "row"
     first_position = 1
 

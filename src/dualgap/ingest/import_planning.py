@@ -60,6 +60,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
     feature_count: int
     revision: str = ""
     column_choice: ColumnChoice | None = None
+    absent_columns: tuple[str, ...] = ()
 
 
 class PartitionPlan(msgspec.Struct, frozen=True):
@@ -69,6 +70,7 @@ class PartitionPlan(msgspec.Struct, frozen=True):
 
     traffic_fraction is a lower bound on the fraction of the import's rows that its writer sends.
     max_invalid_rows applies if it exceeds that of the import.
+    earlier_specification lacks some columns or crosses of the source, and applies instead.
     """
 
     source: SourceDescription
@@ -79,6 +81,7 @@ class PartitionPlan(msgspec.Struct, frozen=True):
     leader_address: str = ""
     traffic_fraction: float = msgspec.field(default=0.0, name="traffic_share")
     max_invalid_rows: int = 0
+    earlier_specification: FeatureSpecification | None = None
 
 
 def compute_identities(

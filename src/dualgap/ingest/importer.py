@@ -82,6 +82,8 @@ async def write_partition(
 
     async def announce_blocks(put: Awaitable[object], announcement: AnnounceBlocks) -> None:
         await put
+        if plan.earlier_specification:  # These rows are only compared, or restore lost ones.
+            return
         with contextlib.suppress(DualgapError):  # Preloading only saves time.
             await blobs.network.call(plan.leader_address, announcement, ANNOUNCEMENT_TIMEOUT)
 

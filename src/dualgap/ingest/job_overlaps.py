@@ -21,6 +21,8 @@ async def describe_overlap(blobs: BlobClient, datasets: Mapping[str, Dataset]) -
     distinct = await run_blocking(remove_duplicates, partitions)
     if overlap := await run_blocking(find_overlap, (), distinct):
         return _format_refusal(overlap, datasets)
+    if overlap := _find_repeated_file(distinct):
+        return _format_refusal(overlap, datasets)
     specification = next(iter(datasets.values())).specification
     for shorter, longer in (await find_copies(blobs, specification, (), distinct)).prefixes.items():
         reason = "its rows are the first ones of {}, and would count twice"
@@ -35,6 +37,16 @@ def _find_partial_copy(partitions: Sequence[Partition]) -> Overlap | None:
         first = first_partitions.setdefault(part.identity, part)
         if first.summary.row_count < part.summary.row_count:
             return Overlap(part, first, "{} has only some of its rows, for a smaller --features")
+    return None
+
+
+def _find_repeated_file(partitions: Sequence[Partition]) -> Overlap | None:
+    """Datasets with different --feature-columns have different rows for one file."""
+    first_partitions: dict[str, Partition] = {}
+    for part in partitions:
+        first = first_partitions.setdefault(part.identity.rpartition("-")[0] or part.identity, part)
+        if first is not part and not (part.is_appended or first.is_appended):
+            return Overlap(part, first, "{} is this file with other columns, and would count twice")
     return None
 
 

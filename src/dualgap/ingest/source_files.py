@@ -98,8 +98,9 @@ def describe_file(
             properties.label_ranges,
             properties.vector_sizes,
         )
+    absent_columns = properties.absent_columns
     return SourceDescription(
-        name, digest, specification, row_count, feature_count, revision, choice
+        name, digest, specification, row_count, feature_count, revision, choice, absent_columns
     )
 
 
@@ -124,6 +125,7 @@ def encode_file(
         require_same_specification(
             source.specification, plan.source.specification, str(path), "the import"
         )
+    source.specification = plan.earlier_specification or source.specification
     yield from encode_segments(read_source(source, thread_count), plan, thread_count)
     path = parse_location(format_location(path))
     if inspect_file(path, file.name) != file or plan.source.revision != read_revision(path):

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from dualgap.checkpoints.committed_state import read_blocks
 from dualgap.checkpoints.stored_models import estimate_weight_count, read_weight_index
-from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.errors import ConflictError, InvalidInputError, UnavailableError
 from dualgap.model.metrics import merge_metric_sums
 from dualgap.model.objective import Loss
 from dualgap.operations.block_groups import SCAN_BATCH_SIZE, batch_blocks, measure_block
@@ -26,6 +26,16 @@ def validate_dataset(
     require_same_specification(
         dataset.specification, specification, f"dataset {name!r}", "the model"
     )
+    earlier, current = dataset.earlier_specifications, dataset.specification
+    stored = {earlier.get(part.options_digest, current) for part in dataset.partitions}
+    features = {names for item in stored for names in item.list_typed_features()}
+    if unknown := sorted(features - specification.list_typed_features()):
+        raise ConflictError(
+            f"dataset {name!r} has features of {'; '.join(map(','.join, unknown))}, which had no "
+            "values in training, and in stored rows would get the weights of other features; "
+            "evaluate the files, or import them into a new dataset whose --feature-columns and "
+            "--cross omit these"
+        )
     if not any(partition.summary.row_count for partition in dataset.partitions):
         raise InvalidInputError(f"dataset {name!r} has no rows")
     if loss == "squared" and any(part.negative_sampling_rate != 1 for part in dataset.partitions):

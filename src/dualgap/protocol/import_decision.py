@@ -5,8 +5,8 @@ command's arguments, never the history of a file or disk.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from posixpath import dirname
 from typing import Literal
 
@@ -46,6 +46,7 @@ class ImportResult:
 
     distinct_feature_count estimates how many features occur in the dataset. With hashed columns,
     collision_rate estimates the fraction of the keys that share their index with another key.
+    absent_columns counts the added files that lack each of --feature-columns.
     """
 
     partitions: tuple[Partition, ...]
@@ -56,6 +57,7 @@ class ImportResult:
     restored: tuple[Partition, ...] = ()
     distinct_feature_count: int = 0
     collision_rate: float | None = None
+    absent_columns: Mapping[str, int] = field(default_factory=dict)
 
     @property
     def others(self) -> tuple[Partition, ...]:
@@ -77,12 +79,14 @@ def decide_import(
     prefixes: Iterable[tuple[Partition, Partition]],
     named_paths: Collection[str],
     rules: ImportRules,
+    earlier_versions: Iterable[Mapping[str, Partition]] = (),
 ) -> ImportResult:
     """Return the result of importing files, or raise ConflictError.
 
     files has a partition for each listed file, in order and with the listed paths. The second
     partition of each pair in prefixes starts with the rows of the first. named_paths are the
-    arguments of --on-workers.
+    arguments of --on-workers. Each of earlier_versions has the new files by identity, as they are
+    read with the fewer columns of some stored partitions.
     """
     relations = _RowRelations([*stored, *files], prefixes)
     listed = _merge_copies(files, relations)
@@ -142,7 +146,8 @@ def decide_import(
         missing=tuple(kept.values()) if rules.replace else (),
         deleted=tuple(part for part in stored if part.identity not in by_identity),
     )
-    _refuse_shared_rows(result, set(successors.values()))
+    for versions in ({}, *earlier_versions):
+        _refuse_shared_rows(result, set(successors.values()), versions)
     return result
 
 
@@ -235,12 +240,18 @@ def _release_paths(partition: Partition, files: Sequence[Partition]) -> Partitio
     return replace(partition, paths=tuple(paths)) if names else partition
 
 
-def _refuse_shared_rows(result: ImportResult, successors: set[str]) -> None:
+def _refuse_shared_rows(
+    result: ImportResult, successors: set[str], versions: Mapping[str, Partition]
+) -> None:
     """--append exempts a partition from the comparison with later versions of other files, too."""
     added = {part.identity for part in result.added}
     stored = [part for part in result.partitions if part.identity not in added]
-    changed = [part for part in result.added if part.identity in successors]
-    new = [part for part in result.added if part.identity not in successors]
+    files = [
+        replace(part, row_identity=versions.get(part.identity, part).row_identity)
+        for part in result.added
+    ]
+    changed = [part for part in files if part.identity in successors]
+    new = [part for part in files if part.identity not in successors]
     overlap = find_overlap([part for part in stored if not part.is_appended], changed)
     if not (overlap := overlap or find_overlap([*stored, *changed], new)):
         return

@@ -87,6 +87,10 @@ class Partition(msgspec.Struct, frozen=True):
         groups = [path.workers for path in self.paths if path.workers is not None]
         return tuple(sorted(set[str]().union(*groups))) if groups else None
 
+    @property
+    def options_digest(self) -> str:
+        return self.identity.rpartition("-")[2]
+
     def lacks_read_options(self) -> bool:
         """Whether a release up to 0.2.0 wrote it, and stored no --features or sparse columns."""
         return self.unterminated_length is None
@@ -97,12 +101,26 @@ class Dataset(msgspec.Struct, frozen=True):
 
     used_selectors has the arguments of earlier deletions with --partition. Each maps to the
     identities that had it as their file name and were not selected, so that a retry skips them.
+
+    earlier_specifications has, by options_digest, those of the partitions that were stored before
+    the dataset gained a column or a cross.
     """
 
     record_version: ClassVar[int] = 3
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
     used_selectors: dict[str, tuple[str, ...]] = {}
+    earlier_specifications: dict[str, FeatureSpecification] = {}
+
+    def extend_specification(self, merged: FeatureSpecification) -> "Dataset":
+        """merged is the result of merge_specifications for an import."""
+        earlier, old, new = self.earlier_specifications, self.specification.hashing, merged.hashing
+        digests = dict.fromkeys(part.options_digest for part in self.partitions)
+        is_extended = old and new and old.list_features() != new.list_features()
+        if is_extended and merged.has_optional_columns:
+            earlier = dict.fromkeys(digests, self.specification) | earlier
+        earlier = {digest: earlier[digest] for digest in digests if digest in earlier}
+        return msgspec.structs.replace(self, specification=merged, earlier_specifications=earlier)
 
     def compute_partition_digest(self) -> str:
         """Imports of one identity can skip other rows, or declare other column counts."""

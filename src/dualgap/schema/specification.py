@@ -40,6 +40,10 @@ class ColumnHashing(msgspec.Struct, frozen=True, omit_defaults=True):
     version: HashingVersion = 1
     crosses: tuple[tuple[str, ...], ...] = ()
 
+    def list_features(self) -> set[tuple[str, ...]]:
+        """Return the crosses, and each feature column as a tuple of one name."""
+        return {*zip((*self.numeric_columns, *self.categorical_columns)), *self.crosses}
+
 
 class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
     """The columns whose role was stated and not inferred, so that no later file calls it in doubt.
@@ -66,6 +70,9 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
 
     column_types omits the columns that have had no value. has_backslash_escapes is set once a text
     table has shown Spark's dialect, which then applies to files that fit both dialects.
+
+    has_optional_columns is set by --feature-columns: a file may lack a feature's column, its other
+    columns are ignored, and a later import may add columns and crosses.
     """
 
     index_base: int = 0
@@ -77,9 +84,16 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     delimiter: str | msgspec.UnsetType = msgspec.UNSET
     column_types: ColumnTypes | msgspec.UnsetType = msgspec.UNSET
     has_backslash_escapes: bool | msgspec.UnsetType = msgspec.UNSET
+    has_optional_columns: bool | msgspec.UnsetType = msgspec.UNSET
 
     def get_column_types(self) -> dict[str, str]:
         return dict(self.column_types or ())
+
+    def list_typed_features(self) -> set[tuple[str, ...]]:
+        """Return the columns and crosses that can add an entry to a row."""
+        types = self.get_column_types()
+        features = self.hashing.list_features() if self.hashing else set()
+        return {names for names in features if types.keys() >= set(names)}
 
 
 class ReadOptions(msgspec.Struct, frozen=True):
@@ -111,12 +125,14 @@ class ReadOptions(msgspec.Struct, frozen=True):
     fractional_columns: tuple[str, ...] = ()
     inferred_types: ColumnTypes | None = None
     string_columns: tuple[str, ...] = ()
+    feature_columns: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         for name in ("label_column", "weight_column", "offset_column"):
             if (reference := getattr(self, name)) is not None:
                 msgspec.structs.force_setattr(self, name, str(reference))
-        for name in ("numeric_columns", "categorical_columns", "string_columns", "ignore_columns"):
+        for role in ("feature", "numeric", "categorical", "string", "ignore"):
+            name = f"{role}_columns"
             msgspec.structs.force_setattr(self, name, _format_references(getattr(self, name)))
         msgspec.structs.force_setattr(self, "crosses", tuple(map(_format_references, self.crosses)))
         if self.index_base not in (None, 0, 1):
@@ -150,7 +166,7 @@ def merge_specifications(
     """
     (owner, merged), *others = specifications
     for name, other in others:
-        merged = _adopt_numeric_columns(merged, other)
+        merged = _adopt_numeric_columns(_adopt_columns(merged, other), other)
         require_same_specification(other, merged, name, owner)
         merged = msgspec.structs.replace(
             merged,
@@ -160,8 +176,49 @@ def merge_specifications(
             delimiter=other.delimiter or merged.delimiter,
             column_types=sort_column_types(merged.get_column_types() | other.get_column_types()),
             has_backslash_escapes=other.has_backslash_escapes or merged.has_backslash_escapes,
+            has_optional_columns=other.has_optional_columns or merged.has_optional_columns,
         )
     return merged
+
+
+def _adopt_columns(
+    specification: FeatureSpecification, other: FeatureSpecification
+) -> FeatureSpecification:
+    """Add the columns and crosses of other that count as missing in the rows of specification.
+
+    Those are all if columns are optional, and else the fields of a struct that has had no value.
+    """
+    hashing, added = specification.hashing, other.hashing
+    if not (hashing and added and min(hashing.version, added.version) >= FIRST_TYPED_VERSION):
+        return specification
+    if hashing == added:
+        return specification
+    own = {*hashing.numeric_columns, *hashing.categorical_columns}
+    names = {*added.numeric_columns, *added.categorical_columns}
+    untyped = (own ^ names).difference(specification.get_column_types(), other.get_column_types())
+    structs = {
+        parent
+        for parent in untyped
+        if list_struct_fields(parent, names - own if parent in own else own - names)
+    }
+    crosses = set(hashing.crosses)
+    if specification.has_optional_columns or other.has_optional_columns:
+        crosses.update(added.crosses)
+    else:
+        names = {name for parent in structs for name in list_struct_fields(parent, names)}
+    names -= own
+    numeric = names.intersection(added.numeric_columns).union(hashing.numeric_columns)
+    hashing = msgspec.structs.replace(
+        hashing,
+        numeric_columns=tuple(sorted(numeric - structs)),
+        categorical_columns=tuple(sorted((own | names) - numeric - structs)),
+        crosses=tuple(sorted(crosses)),
+    )
+    return msgspec.structs.replace(specification, hashing=hashing)
+
+
+def list_struct_fields(parent: str, names: Iterable[str]) -> list[str]:
+    return [name for name in names if name.startswith(f"{parent}.")]
 
 
 def _adopt_numeric_columns(
@@ -226,6 +283,7 @@ def require_same_specification(
             f"the vector column is {actual.vector_column!r}, expected {expected.vector_column!r}"
         )
     else:
+        actual, expected = _adopt_columns(actual, expected), _adopt_columns(expected, actual)
         actual = _adopt_numeric_columns(actual, expected)
         fields = _list_fields(actual)
         difference = "; ".join(
@@ -249,6 +307,10 @@ def _describe_remedy(actual: ColumnHashing, expected: ColumnHashing) -> str:
         option = f"--numeric-columns {','.join(expected.numeric_columns)}"
     elif names := {*actual.numeric_columns} & {*expected.categorical_columns}:
         option = f"--categorical-columns {','.join(sorted(names))}"
+    elif actual.version >= FIRST_TYPED_VERSION and (
+        actual.list_features() != expected.list_features()
+    ):
+        return ". To let columns and crosses change, import with --feature-columns"
     else:
         return ""
     return f". Read the files, or if they are stored import them into a new dataset, with {option}"

@@ -9,7 +9,12 @@ from mmh3 import mmh3_32_uintdigest
 from xxhash import xxh64_intdigest
 
 from dualgap.errors import InvalidInputError
-from dualgap.formats.tables.columns import get_hashing, list_crossed_columns, list_used_columns
+from dualgap.formats.tables.columns import (
+    get_hashing,
+    list_crossed_columns,
+    list_optional_columns,
+    list_used_columns,
+)
 from dualgap.formats.tables.python_cells import (
     INTEGER_TYPES,
     convert_number,
@@ -126,7 +131,8 @@ def _get_weight_or_zero(model: Model, index: int) -> float:
 def _find_layout(specification: FeatureSpecification, row_keys: tuple[Any, ...]) -> _RowLayout:
     hashing = get_hashing(specification)
     has_types = hashing.version >= FIRST_TYPED_VERSION
-    columns = find_columns(row_keys, list_used_columns(specification, False), has_types)
+    used_names = list_used_columns(specification, needs_labels=False)
+    columns = find_columns(row_keys, used_names, has_types, list_optional_columns(specification))
     layout = _RowLayout([], [], [], [], columns.get(specification.offset_column or ""))
     if not has_types:
         for name in hashing.numeric_columns:
@@ -135,6 +141,8 @@ def _find_layout(specification: FeatureSpecification, row_keys: tuple[Any, ...])
         names = dict.fromkeys([*hashing.categorical_columns, *list_crossed_columns(hashing)])
         layout.legacy_categories.extend((name, columns[name][0]) for name in names)
     for name, column_type in specification.get_column_types().items():
+        if name not in columns:
+            continue
         (row_key, path), key = columns[name], xxh64_intdigest(name.encode(), hashing.seed)
         if path or "<" in column_type:
             layout.nested.append((name, row_key, column_type, key, path))

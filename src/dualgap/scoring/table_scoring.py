@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.formats.tables.arrow_types import flatten_structs, normalize_name
 from dualgap.formats.tables.cells import CONVERSION_ERRORS, combine_chunks
-from dualgap.formats.tables.columns import get_hashing, list_used_columns
+from dualgap.formats.tables.columns import get_hashing, list_optional_columns, list_used_columns
 from dualgap.formats.tables.hashing import ObjectColumn, hash_columns
 from dualgap.formats.tables.python_cells import convert_number, find_columns, select_field
 from dualgap.migrations.hashing.cells import PANDAS_TYPE_NAMES, convert_objects
@@ -61,7 +61,8 @@ def _select_columns(
     try:
         all_columns = _list_columns(table)
         names = list_used_columns(specification, needs_labels=False)
-        fields = find_columns((key for key, _ in all_columns), names, has_structs)
+        optional_names = list_optional_columns(specification)
+        fields = find_columns((key for key, _ in all_columns), names, has_structs, optional_names)
         cells, columns = dict(all_columns), {}
         for key in dict(fields.values()):
             column = _convert_column(cells[key], normalize_name(str(key)), specification)
@@ -93,9 +94,10 @@ def _select_fields(
             if key not in flattened:
                 field = pa.field(str(key), column.type)
                 flattened[key] = dict(flatten_structs(field, combine_chunks(column), fields))
-            if name not in flattened[key]:
+            if name in flattened[key]:
+                selected[name] = flattened[key][name]
+            elif name not in list_optional_columns(specification):
                 raise InvalidInputError(f"column {key!r} of type {column.type} has no {path!r}")
-            selected[name] = flattened[key][name]
     return selected
 
 

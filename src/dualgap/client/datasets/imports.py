@@ -4,6 +4,8 @@ This module lists, parses and commits. protocol/import_decision.py decides what 
 """
 
 import dataclasses
+import logging
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -26,6 +28,7 @@ from dualgap.ingest.import_planning import (
 )
 from dualgap.migrations.unrecorded_columns import confirm_columns
 from dualgap.protocol.api import AddPartitions, CountResponses, GetDataset
+from dualgap.protocol.duplicates import get_rows_key, require_same_sampling_rate
 from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import, is_inside
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.protocol.validation import validate_count, validate_name
@@ -37,6 +40,8 @@ from dualgap.schema.specification import (
     merge_specifications,
     require_same_targets,
 )
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -75,6 +80,10 @@ async def import_sources(
 
         if not options.dry_run:
             await connection.send_planned_change(plan_change)
+        for name, count in result.absent_columns.items():
+            logger.warning(
+                "an absent column is missing in every row column=%s files=%d", name, count
+            )
         return await run_blocking(_add_estimates, result, request.specification)
 
     return await run_with_lease(connection, run_import)
@@ -120,20 +129,33 @@ class _ImportPlanner:
         require_same_targets(listed if rules.replace else specifications + listed)
 
         known = find_known_partitions(descriptions, stored, self._options.negative_sampling_rate)
-        written = await self._write_partitions(sources, self._plan_partitions(sources, stored))
+        plans = self._plan_partitions(sources, stored)
+        written = await self._write_partitions(sources, plans)
         _limit_invalid_rows(list(written.values()), self._options.max_invalid_rows)
         await self._refuse_filtered_partitions(sources, known)
+        earlier = (
+            record.extend_specification(specification).earlier_specifications if record else {}
+        )
+        prefixes, versions = await self._compare_earlier_partitions(
+            earlier, stored, sources, plans, known, written
+        )
         files = [
             replace(
                 known.get(index) or written[index], name=source.description.name, paths=source.paths
             )
             for index, source in enumerate(sources)
         ]
-        prefixes = await self._find_prefixes(
+        prefixes += await self._find_prefixes(
             specification, stored, list(known.values()), list(written.values())
         )
         named_paths = frozenset[str]().union(*listing.named_paths.values())
-        result = await run_blocking(decide_import, stored, files, prefixes, named_paths, rules)
+        result = await run_blocking(
+            decide_import, stored, files, prefixes, named_paths, rules, versions
+        )
+        added = {part.identity for part in result.added}
+        new = (descriptions[index] for index, part in written.items() if part.identity in added)
+        absent_columns = Counter(name for source in new for name in source.absent_columns)
+        result = dataclasses.replace(result, absent_columns=dict(absent_columns))
 
         if not result.partitions:
             raise InvalidInputError(
@@ -146,7 +168,7 @@ class _ImportPlanner:
             require_same_targets(specifications + listed)
         specification = await confirm_columns(specification, descriptions, written, result)
         if not self._options.dry_run:
-            result = await self._restore_partitions(result, sources, files)
+            result = await self._restore_partitions(result, sources, files, earlier)
         unchanged = {part.identity: part for part in stored}
         changed = tuple(part for part in result.partitions if unchanged.get(part.identity) != part)
         identities = tuple(part.identity for part in result.partitions)
@@ -202,7 +224,9 @@ class _ImportPlanner:
         self, sources: Sequence[Source], plans: Mapping[int, PartitionPlan]
     ) -> dict[int, Partition]:
         async def write_partition(index: int, plan: PartitionPlan) -> Partition:
-            key = msgspec.msgpack.encode((plan.identity, plan.source.specification))
+            key = msgspec.msgpack.encode(
+                (plan.identity, plan.source.specification, plan.earlier_specification)
+            )
             if key not in self._written:
                 self._written[key] = await sources[index].write_partition(plan)
             return self._written[key]
@@ -230,6 +254,49 @@ class _ImportPlanner:
                     f"rows that exceeded --features {part.feature_count}; delete that partition "
                     "first"
                 )
+
+    async def _compare_earlier_partitions(
+        self,
+        specifications: Mapping[str, FeatureSpecification],
+        stored: Sequence[Partition],
+        sources: Sequence[Source],
+        plans: Mapping[int, PartitionPlan],
+        known: dict[int, Partition],
+        written: dict[int, Partition],
+    ) -> tuple[list[tuple[Partition, Partition]], list[dict[str, Partition]]]:
+        """Read the new files again as the partitions were read that lack an added column.
+
+        Return more prefixes, and the earlier_versions of decide_import. A file that equals such a
+        partition moves from written to known, unless --overwrite lets it replace the partition.
+        """
+        groups = defaultdict(list)
+        for part in stored:
+            if part.options_digest in specifications:
+                groups[specifications[part.options_digest]].append(part)
+        prefixes, all_versions = [], []
+        for specification, group in groups.items():
+            earlier_plans = {
+                index: replace(plans[index], earlier_specification=specification)
+                for index in written
+            }
+            by_rows, versions = {get_rows_key(part): part for part in group}, {}
+            for index, version in (await self._write_partitions(sources, earlier_plans)).items():
+                if not (equal := by_rows.get(get_rows_key(version))):
+                    versions[version.identity] = version
+                elif self._options.rules.overwrite:
+                    prefixes.append((equal, written[index]))
+                else:
+                    require_same_sampling_rate(version.name, version.negative_sampling_rate, equal)
+                    known[index] = equal
+                    del written[index]
+            listed = list(filter(set(known.values()).__contains__, group))
+            files = {part.identity: part for part in written.values()}
+            pairs = await self._find_prefixes(specification, group, listed, list(versions.values()))
+            prefixes += [(files.get(a.identity, a), files.get(b.identity, b)) for a, b in pairs]
+            all_versions.append(versions)
+        identities = {part.identity for part in (*stored, *written.values())}
+        prefixes = [pair for pair in prefixes if identities >= {part.identity for part in pair}]
+        return prefixes, all_versions
 
     async def _find_prefixes(
         self,
@@ -259,11 +326,15 @@ class _ImportPlanner:
         return prefixes
 
     async def _restore_partitions(
-        self, result: ImportResult, sources: Sequence[Source], files: Sequence[Partition]
+        self,
+        result: ImportResult,
+        sources: Sequence[Source],
+        files: Sequence[Partition],
+        earlier: Mapping[str, FeatureSpecification],
     ) -> ImportResult:
         kept = result.list_kept_partitions()
         restored = await self._repair.restore_partitions(
-            result.skipped, sources, files, lambda: self._plan_partitions(sources, kept)
+            result.skipped, sources, files, lambda: self._plan_partitions(sources, kept), earlier
         )
         return dataclasses.replace(
             result,

@@ -9,6 +9,7 @@ from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.protocol.duplicates import get_rows_key
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.runtime.concurrency import gather_results
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ProtectedWriteSequences
 from dualgap.storage.digests import Digest
@@ -32,6 +33,7 @@ class PartitionRepair:
         sources: Sequence[Source],
         files: Sequence[Partition],
         create_plans: Callable[[], Mapping[int, PartitionPlan]],
+        earlier_specifications: Mapping[str, FeatureSpecification],
     ) -> dict[str, Partition]:
         """Return the restored ones by identity. files has the partition of each source."""
         indices = {get_rows_key(file): index for index, file in enumerate(files)}
@@ -48,7 +50,12 @@ class PartitionRepair:
             """The stored rows_per_block reproduces the lost blobs, which versions may reference."""
             index = indices[keys[part.identity]]
             rows_per_block = rows_per_block or plans[index].rows_per_block
-            plan = replace(plans[index], identity=part.identity, rows_per_block=rows_per_block)
+            plan = replace(
+                plans[index],
+                identity=part.identity,
+                rows_per_block=rows_per_block,
+                earlier_specification=earlier_specifications.get(part.options_digest),
+            )
             self._written[part.identity] = await sources[index].write_partition(plan)
 
         await gather_results(write_partition(*item) for item in damaged)

@@ -5,7 +5,8 @@ import logging
 import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from itertools import chain
 
 import msgspec
 
@@ -25,6 +26,7 @@ from dualgap.schema.specification import (
     FeatureSpecification,
     ReadOptions,
     StatedRoles,
+    list_struct_fields,
     merge_roles,
 )
 
@@ -41,12 +43,14 @@ class TableSchema:
     """names are normalized. Without a header they are the positions "0", "1" and so on.
 
     The last names are those of constants: the columns of Hive partition directories.
+    Options may also refer to absent_names, which have no position.
     """
 
     names: Sequence[str]
     kinds: Sequence[ColumnKind]
     has_header: bool
     constants: dict[str, str] = field(default_factory=dict)
+    absent_names: frozenset[str] = frozenset()
 
     @property
     def positional_column_count(self) -> int | None:
@@ -87,13 +91,38 @@ class TableSchema:
                 names.update(self.names[start : end + 1])
             elif fields := self._list_struct_fields(normalize_name(reference)):
                 names.update(fields)
+            elif normalize_name(reference) in self.absent_names:
+                names.add(normalize_name(reference))
             else:
                 names.add(self.find_column(reference, purpose))
         return names
 
     def _list_struct_fields(self, parent: str) -> list[str]:
-        names = () if parent in self.positions else self.names
-        return [name for name in names if name.startswith(f"{parent}.")]
+        names = () if parent in self.positions else (*self.names, *self.absent_names)
+        return list_struct_fields(parent, names)
+
+    def add_absent_columns(self, request: ReadRequest) -> "TableSchema":
+        """Accept the optional columns that the file lacks. A range needs both of its ends."""
+        if not (request.has_optional_columns and self.has_header):
+            return self
+        options, stored = request.options, request.known_specification.hashing
+        references = (*options.feature_columns, *options.ignore_columns, *chain(*options.crosses))
+        names = {
+            name
+            for name in map(normalize_name, references)
+            if not (name.isdigit() or self.positions.keys() & name.split("-", 1))
+        }
+        names.update(chain(*stored.list_features()) if stored else ())
+        return replace(self, absent_names=frozenset(names.difference(self.names)))
+
+    def list_replaced_structs(self, specification: FeatureSpecification) -> set[str]:
+        """Return the stored columns of the null type that this file shows to be structs."""
+        hashing = specification.hashing
+        if not hashing or hashing.version < FIRST_TYPED_VERSION:
+            return set()
+        names = {*hashing.numeric_columns, *hashing.categorical_columns}
+        untyped = names.difference(specification.get_column_types(), self.names)
+        return {name for name in untyped if list_struct_fields(name, {*self.names} - names)}
 
 
 def get_hashing(specification: FeatureSpecification) -> ColumnHashing:
@@ -125,6 +154,11 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
             "the feature specification differs from that of the model: found a table of columns, "
             "expected feature indices"
         )
+    if request.has_optional_columns and request.hashing_version < FIRST_TYPED_VERSION:
+        raise InvalidInputError(
+            f"--feature-columns does not apply to hashing version {request.hashing_version}; "
+            "import into a new dataset"
+        )
     if model_hashing:
         _require_same_layout(schema, model_hashing, request.options)
         if model_hashing.weight_column not in schema.names:
@@ -132,6 +166,8 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
     defaults = model_hashing or _infer_hashing(schema, request)
     offset_column = resolve_offset_column(schema, request)
     hashing = _apply_options(schema, request.options, defaults, offset_column or None)
+    if request.has_optional_columns:
+        hashing = _select_features(schema, request, hashing)
     if request.options.dataset_specification and hashing.weight_column != defaults.weight_column:
         raise InvalidInputError(
             f"--weight-column is {hashing.weight_column!r}, but the dataset's feature "
@@ -140,9 +176,18 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
 
     counts = Counter(schema.names)
     roles = merge_roles(request.stored_roles, _find_stated_roles(schema, request.options, hashing))
-    specification = FeatureSpecification(0, hashing, offset_column, stated_roles=roles)
+    specification = FeatureSpecification(
+        0,
+        hashing,
+        offset_column,
+        stated_roles=roles,
+        has_optional_columns=request.has_optional_columns or msgspec.UNSET,
+    )
     used_columns = list_used_columns(specification, request.needs_labels)
-    if names := [name for name in used_columns if not counts[name]]:
+    optional = schema.list_replaced_structs(request.known_specification)
+    if counts.keys() & chain(*hashing.list_features()):
+        optional.update(list_optional_columns(specification))
+    if names := [name for name in used_columns if not (counts[name] or name in optional)]:
         is_unexpected = schema.has_header and hashing.positional_column_count
         raise InvalidInputError(
             "these columns are in the feature specification but not in the file: "
@@ -171,7 +216,8 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
         )
     stated = _find_categorical_columns(schema, request.options)
     kinds = dict(zip(schema.names, schema.kinds, strict=True))
-    inferred = [name for name in hashing.categorical_columns if name not in stated]
+    present = filter(kinds.__contains__, hashing.categorical_columns)
+    inferred = [name for name in present if name not in stated]
     dates = [name for name in inferred if kinds[name] == "local_date"]
     accepted_dates = {*schema.constants, *request.stored_roles.local_date_columns}
     if hashing.version > 1 and (names := [name for name in dates if name not in accepted_dates]):
@@ -192,14 +238,15 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
             f"{_list_names(names)}; leave the cells of missing quantities empty, or list the "
             "columns in --categorical-columns"
         )
-    if not request.options.dataset_specification:
-        if names := [name for name in inferred if kinds[name] == "whole_float"]:
-            raise InvalidInputError(
-                "these columns have a floating-point type but only whole numbers, as pandas stores "
-                f"identifiers with a missing value: {_list_names(names)}; {ROLE_ADVICE}"
-            )
-        if names := [name for name in inferred if kinds[name] == "integer"]:
-            _log_integer_columns(_list_names(names))
+    stored = request.known_specification.hashing
+    added = [name for name in inferred if not (stored and name in stored.categorical_columns)]
+    if names := [name for name in added if kinds[name] == "whole_float"]:
+        raise InvalidInputError(
+            "these columns have a floating-point type but only whole numbers, as pandas stores "
+            f"identifiers with a missing value: {_list_names(names)}; {ROLE_ADVICE}"
+        )
+    if names := [name for name in added if kinds[name] == "integer"]:
+        _log_integer_columns(_list_names(names))
     return [name for name in inferred if kinds[name] in ("integer", "empty")]
 
 
@@ -216,6 +263,64 @@ def list_used_columns(specification: FeatureSpecification, needs_labels: bool) -
     return [name for name in dict.fromkeys(names) if name is not None]
 
 
+def list_optional_columns(specification: FeatureSpecification) -> set[str]:
+    is_optional = specification.has_optional_columns
+    return set(chain(*get_hashing(specification).list_features())) if is_optional else set()
+
+
+def list_absent_columns(
+    schema: TableSchema, hashing: ColumnHashing, options: ReadOptions
+) -> tuple[str, ...]:
+    """Return the features' columns that the file lacks, unless --feature-columns omits them."""
+    names = schema.find_columns(options.feature_columns, "--feature-columns")
+    used = set(chain(*hashing.list_features()))
+    names = used.intersection([*names, *list_crossed_columns(hashing)]) if names else used
+    return tuple(sorted(names.intersection(schema.absent_names)))
+
+
+def _select_features(
+    schema: TableSchema, request: ReadRequest, hashing: ColumnHashing
+) -> ColumnHashing:
+    """Apply --feature-columns. A model's features are fixed, and a dataset's can only grow."""
+    options, stored = request.options, request.known_specification.hashing
+    stored_names = {*stored.numeric_columns, *stored.categorical_columns} if stored else set()
+    names = _find_selected_columns(schema, request)
+    ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
+    if removed := sorted(stored_names.intersection(schema.names) - (names - ignored)):
+        raise InvalidInputError(
+            f"the options omit the stored feature columns {_list_names(removed)}; to remove a "
+            "column, import into a new dataset, on which a model can warm-start"
+        )
+    crosses = set(stored.crosses if stored else ())
+    if request.model_specification:
+        names = stored_names
+    else:
+        candidates = {*hashing.numeric_columns, *hashing.categorical_columns}
+        roles = schema.find_columns(options.numeric_columns + options.categorical_columns, "a role")
+        if unselected := sorted(roles - names - stored_names):
+            raise InvalidInputError(
+                "these columns have a role, but are not in --feature-columns: "
+                + _list_names(unselected)
+            )
+        names &= candidates
+        names |= stored_names - schema.list_replaced_structs(request.known_specification)
+        crosses.update(hashing.crosses)
+    absent_numeric = schema.absent_names.intersection(stored.numeric_columns if stored else ())
+    numeric = names.intersection([*hashing.numeric_columns, *absent_numeric])
+    return msgspec.structs.replace(
+        hashing,
+        numeric_columns=tuple(sorted(numeric)),
+        categorical_columns=tuple(sorted(names - numeric)),
+        crosses=tuple(sorted(crosses)),
+    )
+
+
+def _find_selected_columns(schema: TableSchema, request: ReadRequest) -> set[str]:
+    stored = request.known_specification.hashing
+    stored_names = (*stored.numeric_columns, *stored.categorical_columns) if stored else ()
+    return schema.find_columns(request.options.feature_columns or stored_names, "--feature-columns")
+
+
 def _find_categorical_columns(schema: TableSchema, options: ReadOptions) -> set[str]:
     """An ignored column may have a stated type, for its crosses."""
     strings = schema.find_columns(options.string_columns, "--string-columns")
@@ -228,7 +333,8 @@ def _find_stated_roles(
 ) -> StatedRoles:
     ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
     listed = _find_categorical_columns(schema, options)
-    dates = (name for name in listed if schema.kinds[schema.positions[name]] == "local_date")
+    kinds = dict(zip(schema.names, schema.kinds, strict=True))
+    dates = (name for name in listed if kinds.get(name) == "local_date")
     categorical = hashing.categorical_columns if options.numeric_columns else tuple(listed)
     return StatedRoles(tuple(ignored), categorical, tuple(dates))
 
@@ -277,14 +383,19 @@ def _infer_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
         if not UNNAMED_COLUMN.fullmatch(name)
         and (name not in ignored or name in base.categorical_columns)
     }
+    if request.has_optional_columns:
+        file_kinds = dict(zip(schema.names, schema.kinds, strict=True))
+        selected = _find_selected_columns(schema, request)
+        kinds = {name: file_kinds.get(name, "empty") for name in selected}
+    structs = schema.list_replaced_structs(request.known_specification)
     numeric = {
         name for name in kinds if kinds[name] == "real" or name in options.fractional_columns
     }.difference(request.stored_roles.categorical_columns)
     return msgspec.structs.replace(
         base,
         label_column=label_column,
-        numeric_columns=(*base.numeric_columns, *numeric),
-        categorical_columns=(*base.categorical_columns, *kinds),
+        numeric_columns=tuple({*base.numeric_columns, *numeric} - structs),
+        categorical_columns=tuple({*base.categorical_columns, *kinds} - structs),
         positional_column_count=schema.positional_column_count,
         version=request.hashing_version,
     )

@@ -70,6 +70,8 @@ def _hash_fields(
     assert hashing
     features = {}
     for name, column_type in specification.get_column_types().items():
+        if name not in columns:  # An optional column is missing in every row.
+            continue
         key = xxh64_intdigest(name.encode(), hashing.seed)
         features[name] = _hash_column(columns[name], name, column_type, key, has_decimal_comma)
         if hashing.numeric_transform == "log" and name in hashing.numeric_columns:

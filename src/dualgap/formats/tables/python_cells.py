@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from datetime import date, datetime, time
 from decimal import Decimal
 from enum import Enum
@@ -122,11 +122,18 @@ def validate_cross_size(feature_count: float, names: Sequence[str]) -> None:
 
 
 def find_columns(
-    keys: Iterable[Any], names: Iterable[str], has_structs: bool
+    keys: Iterable[Any], names: Iterable[str], has_structs: bool, optional_names: Set[str]
 ) -> dict[str, tuple[Any, str]]:
-    """Return the key of a table or row that each normalized name refers to, and its struct path."""
+    """Return the key of a table or row that each normalized name refers to, and its struct path.
+
+    All but one of optional_names may be absent.
+    """
     index = _index_keys(keys)
     matches = {name: _find_fields(index, name, has_structs) for name in names}
+    if any(matches[name] for name in optional_names):
+        matches = {
+            name: found for name, found in matches.items() if found or name not in optional_names
+        }
     for name, found in matches.items():
         if len(found) != 1:
             raise InvalidInputError(f"table has {len(found)} columns named {name!r}; expected 1")

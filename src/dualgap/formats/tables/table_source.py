@@ -18,6 +18,7 @@ from dualgap.formats.tables.cells import convert_required_numbers
 from dualgap.formats.tables.columns import (
     TableSchema,
     check_roles,
+    list_absent_columns,
     list_crossed_columns,
     list_used_columns,
     resolve_specification,
@@ -43,11 +44,13 @@ from dualgap.schema.specification import FIRST_TYPED_VERSION, sort_column_types
 class TableSource(Source):
     def resolve_columns(self, stored_schema: TableSchema) -> None:
         request = self.request
-        self._schema = schema = stored_schema.add_partition_columns(request)
+        schema = stored_schema.add_partition_columns(request).add_absent_columns(request)
+        self._schema = schema
         self.specification = resolve_specification(schema, request)
         assert self.specification.hashing
         self.hashing = self.specification.hashing
         self.feature_count = self.hashing.modulus
+        self.absent_columns = list_absent_columns(schema, self.hashing, request.options)
         self.used_names = list_used_columns(self.specification, request.needs_labels)
         self._group_column = None
         if request.group_column is not None:
@@ -70,7 +73,7 @@ class TableSource(Source):
         names.update(list_crossed_columns(hashing))
         types = {name: known[name] for name in names if name in known}
         if not request.model_specification and request.options.inferred_types is None:
-            unknown = sorted(names - types.keys())
+            unknown = sorted(names.intersection(self._schema.names) - types.keys())
             types |= self.infer_types([name for name in unknown if name not in constants], stated)
             types |= {
                 name: choose_text_type(list_text_types([strip_leading_zeros(constants[name])]))
@@ -95,7 +98,7 @@ class TableSource(Source):
         stored_types = self.request.known_specification.get_column_types()
         for name, column_type in self.specification.get_column_types().items():
             is_parsed = column_type not in ("string", "number") and "<" not in column_type
-            if not (is_parsed and name in stored_types):
+            if not (is_parsed and name in stored_types and name in self._schema.names):
                 continue
             sample = () if name in self._schema.constants else self.sample_texts(name)
             texts = {text for text in sample if text.strip().lower() not in MISSING_NUMBERS}

@@ -1,0 +1,230 @@
+"""With --feature-columns, logs may gain and lose columns, and a dataset may gain features."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from dualgap import ReadOptions, create_job_options, predict_files, predict_row, predict_table
+from dualgap.client.datasets import partition_repair
+from dualgap.errors import ConflictError, InvalidInputError
+
+# Nearly every index has a weight, so a key that one path adds by mistake changes its predictions.
+FIRST = ReadOptions(feature_columns=("user", "price"), feature_count=256)
+WITH_COLUMN = ReadOptions(feature_columns=("user", "price", "city"))
+WITH_CROSS = ReadOptions(crosses=[("city", "user")])
+EXTENSIONS = pytest.mark.parametrize("extended", [WITH_COLUMN, WITH_CROSS], ids=["column", "cross"])
+
+
+def create_hour(seed, row_count=600):
+    generator = np.random.default_rng(seed)
+    users, cities = generator.integers(0, 2000, row_count), generator.integers(0, 8, row_count)
+    return pa.table(
+        {
+            "label": (generator.random(row_count) < (1 + cities) / 10).astype(int),
+            "user": [f"u{user}" for user in users],
+            "price": generator.random(row_count),
+            "city": [f"c{city}" for city in cities],
+            "trace": [f"t{seed}-{index}" for index in range(row_count)],
+        }
+    )
+
+
+@pytest.fixture(params=[".csv", ".parquet"])
+def write_table(request, tmp_path):
+    def write_table(name, table):
+        path = tmp_path / f"{name}{request.param}"
+        (pq.write_table if request.param == ".parquet" else pyarrow.csv.write_csv)(table, path)
+        return path
+
+    return write_table
+
+
+def count_rows(result):
+    return [partition.summary.row_count for partition in result.partitions]
+
+
+def score_everywhere(client, name, path, table):
+    """Return the predictions of the model called name, after comparing all kinds of scoring."""
+    model = client.download_model(name)
+    expected = np.concatenate(list(predict_files(path, model)))
+    assert predict_table(table, model) == pytest.approx(expected)
+    assert [predict_row(row, model) for row in table.to_pylist()] == pytest.approx(expected)
+    return expected
+
+
+def compute_log_loss(table, predictions):
+    return -np.log(np.where(table["label"].to_numpy(), predictions, 1 - predictions)).mean()
+
+
+@pytest.mark.parametrize("on_workers", [False, True])
+def test_other_columns_are_ignored_and_absent_ones_are_reported(
+    shared_client, shared_import_directory, unique_name, write_table, caplog, on_workers
+):
+    def import_table(name, table, options):
+        path = write_table(name, table)
+        if on_workers:
+            path = path.rename(shared_import_directory / f"{unique_name}-{path.name}").name
+        return shared_client.import_files(unique_name, path, options, on_workers=on_workers)
+
+    assert not import_table("0", create_hour(0), FIRST).absent_columns
+    changed = create_hour(1).drop_columns("price").append_column("new", [np.arange(600) / 7])
+    result = import_table("1", changed, ReadOptions())
+    assert result.absent_columns == {"price": 1}
+    assert "column=price" in caplog.text
+    assert [part.summary.nonzero_count for part in result.partitions][1] == 600
+    narrower = ReadOptions(feature_columns="user")
+    assert not import_table("2", create_hour(2).drop_columns("price"), narrower).absent_columns
+    hashing = shared_client.get_dataset(unique_name).specification.hashing
+    assert (hashing.numeric_columns, hashing.categorical_columns) == (("price",), ("user",))
+
+
+@EXTENSIONS
+def test_added_feature_needs_no_backfill_and_no_cold_start(
+    shared_client, unique_name, write_table, extended
+):
+    client, name, holdout = shared_client, unique_name, create_hour(9)
+    paths = [write_table(f"{hour}", create_hour(hour)) for hour in range(3)]
+    holdout_path = write_table("holdout", holdout)
+    first = client.import_files(name, paths[:2], FIRST)
+    client.train_model(name, name, l2="1/n")
+    before = score_everywhere(client, name, holdout_path, holdout)
+    assert np.concatenate(
+        list(predict_files(holdout_path, client.download_model(name), extended))
+    ) == pytest.approx(before)
+
+    result = client.import_files(name, paths, extended, replace=True)
+    assert result.skipped == first.partitions and count_rows(result) == [600] * 3
+    version = client.train_model(name, name, l2="1/n", warm_start=True)
+    assert client.get_job(version.job).job.warm_start_version
+    assert client.audit_version(name).is_match
+    after = score_everywhere(client, name, holdout_path, holdout)
+    narrow = holdout.drop_columns("city")
+    without_city = score_everywhere(client, name, narrow_path := write_table("n", narrow), narrow)
+    assert abs(after - without_city).mean() > 0.01
+
+    specification = client.get_dataset(name).specification
+    for index, (path, expected) in enumerate([(holdout_path, after), (narrow_path, without_city)]):
+        options = ReadOptions(dataset_specification=specification)
+        client.import_files(f"{name}-{index}", path, options)
+        metrics = client.evaluate_version(name, f"{name}-{index}")
+        assert metrics["log_loss"] == pytest.approx(compute_log_loss(holdout, expected))
+
+
+@EXTENSIONS
+def test_files_are_compared_under_the_columns_of_the_stored_partition(
+    shared_client, unique_name, write_table, extended
+):
+    def import_table(name, table, **rules):
+        return shared_client.import_files(unique_name, write_table(name, table), extended, **rules)
+
+    hours = [create_hour(seed, 900) for seed in range(4)]
+    paths = [write_table(f"{index}", hour[:600]) for index, hour in enumerate(hours[:3])]
+    shared_client.import_files(unique_name, paths, FIRST)
+    assert count_rows(import_table("0", hours[0])) == [900, 600, 600]
+    assert not import_table("renamed", hours[1][:600].drop_columns("trace")).added
+    assert not import_table("shorter", hours[1][:400]).added
+    assert count_rows(import_table("renamed-and-grown", hours[1][:700])) == [900, 700, 600]
+    with pytest.raises(ConflictError, match="shares a run of rows"):
+        import_table("compacted", pa.concat_tables([hours[3], hours[2][100:]]))
+    assert count_rows(import_table("3", hours[3])) == [900, 700, 600, 900]
+    result = import_table("2", hours[2][:600].drop_columns("trace"), overwrite=True)
+    assert count_rows(result) == [900, 700, 600, 900] and len(result.deleted) == 1
+
+
+def test_each_addition_keeps_the_columns_of_its_partitions(shared_client, unique_name, write_table):
+    hours = [create_hour(seed, 900) for seed in range(3)]
+    for index, options in enumerate(
+        [ReadOptions(ignore_columns=("city", "trace")), WITH_COLUMN, WITH_CROSS]
+    ):
+        shared_client.import_files(
+            unique_name, write_table(f"{index}", hours[index][:600]), options
+        )
+    grown = [write_table(f"grown-{index}", hour) for index, hour in enumerate(hours)]
+    assert count_rows(shared_client.import_files(unique_name, grown)) == [900] * 3
+    shared_client.import_files(unique_name, grown)
+    assert not shared_client.get_dataset(unique_name).earlier_specifications
+
+
+def test_lost_partition_is_restored_with_its_own_columns(
+    shared_client, unique_name, write_table, monkeypatch
+):
+    async def report_all_as_damaged(blobs, partitions):
+        return [(part, None) for part in partitions]
+
+    path = write_table("0", create_hour(0))
+    (stored,) = shared_client.import_files(unique_name, path, FIRST).partitions
+    monkeypatch.setattr(partition_repair, "find_damaged_partitions", report_all_as_damaged)
+    (restored,) = shared_client.import_files(unique_name, path, WITH_COLUMN).restored
+    assert restored.row_identity == stored.row_identity
+
+
+def test_job_refuses_one_file_with_two_sets_of_columns(shared_client, unique_name, write_table):
+    path = write_table("0", create_hour(0))
+    shared_client.import_files(unique_name, path, FIRST)
+    with pytest.raises(InvalidInputError, match="with other columns, and would count twice"):
+        options = create_job_options(unique_name, unique_name, l2=0.1)
+        shared_client.submit_job(options, path, WITH_COLUMN)
+
+
+@pytest.mark.parametrize(
+    ("options", "columns", "message"),
+    [
+        (ReadOptions(feature_columns="user"), None, "omit the stored feature columns 'price'"),
+        (ReadOptions(ignore_columns="price"), None, "omit the stored feature columns 'price'"),
+        (ReadOptions(categorical_columns="city"), None, "not in --feature-columns: 'city'"),
+        (ReadOptions(feature_columns="user-city"), ["label", "user"], "no column 'user-city'"),
+        (ReadOptions(), ["label", "trace"], "not in the file"),
+        (ReadOptions(), ["user", "price"], "label"),
+    ],
+)
+def test_contradictions_are_refused(
+    shared_client, unique_name, write_table, options, columns, message
+):
+    shared_client.import_files(unique_name, write_table("0", create_hour(0)), FIRST)
+    path = write_table("1", create_hour(1).select(columns or range(5)))
+    with pytest.raises(InvalidInputError, match=message):
+        shared_client.import_files(unique_name, path, options)
+
+
+def test_stored_rows_are_not_scored_with_a_column_that_the_model_lacks(
+    shared_client, unique_name, write_table
+):
+    client, name, holdout = shared_client, unique_name, create_hour(1)
+    training = create_hour(0).set_column(3, "city", pa.nulls(600))
+    options = ReadOptions(ignore_columns="trace", feature_count=256)
+    client.import_files(name, write_table("training", training), options)
+    client.train_model(name, name, l2="1/n")
+    expected = score_everywhere(client, name, path := write_table("holdout", holdout), holdout)
+    client.import_files(f"{name}-all", path, options)
+    with pytest.raises(ConflictError, match=r"features of city.*--feature-columns"):
+        client.evaluate_version(name, f"{name}-all")
+    client.import_files(f"{name}-known", path, FIRST)
+    metrics = client.evaluate_version(name, f"{name}-known")
+    assert metrics["log_loss"] == pytest.approx(compute_log_loss(holdout, expected))
+
+
+@pytest.mark.parametrize("feature_columns", [(), ("user", "device")])
+def test_struct_of_the_null_type_gains_its_fields(
+    shared_client, unique_name, tmp_path, feature_columns
+):
+    def write_hour(seed, has_devices):
+        table = create_hour(seed).select(["label", "user"])
+        devices = [{"os": f"o{index % 3}", "size": index / 8} for index in range(600)]
+        table = table.append_column("device", pa.array(devices) if has_devices else pa.nulls(600))
+        pq.write_table(table, path := tmp_path / f"{seed}.parquet")
+        return path, table
+
+    client, name, options = shared_client, unique_name, ReadOptions(feature_columns=feature_columns)
+    hours = [write_hour(seed, seed == 1) for seed in range(3)]
+    for path, _ in hours:
+        client.import_files(name, path, options)
+        client.train_model(name, name, l2="1/n", warm_start=path != hours[0][0])
+        for hour in hours:
+            score_everywhere(client, name, *hour)
+    client.import_files(f"{name}-at-once", [path for path, _ in hours], options)
+    for dataset in name, f"{name}-at-once":
+        hashing = client.get_dataset(dataset).specification.hashing
+        assert hashing.numeric_columns == ("device.size",)
+        assert hashing.categorical_columns == ("device.os", "user")
