@@ -24,7 +24,7 @@ to their history. It recomputed each objective from the downloaded weights, and 
 | SQLite with 3 servers | Partitions | 17 | 85,000 |
 | etcd with 3 members | The first row's node faults, old and empty disks, and partitions | 39 | 203,000 |
 
-Twice, once on each store, the recovery after a partition took about 31 s instead of under 11 s. The cause was not found.
+Twice, once on each store, the recovery after a partition took about 31 s instead of under 11 s. In the second, commits had resumed at once. The cause was not found.
 400 further seeds of the simulator passed with `single_replica` and `concurrent_changes`.
 
 ## By hand
@@ -44,10 +44,14 @@ Twice, once on each store, the recovery after a partition took about 31 s instea
 | Find | Fix |
 |---|---|
 | After the advised removal of a corrupt file, running readers refused the cluster forever: the store id hashes the inode | The advice is to truncate the file. An id without the inode was not tried, because nodes on an unlinked file would then admit those on its successor |
+| If no witness could write just after a commit, the store had a successor without votes, and all reads failed. 5937996 kept serving. A dashboard test found it; the trial by hand had waited too long | A read returns the unchanged pointer if the parent is the newest vote of all witnesses. The checker wrote this fix, and it had no second reader |
 | On a corrupt file, `cluster start` printed nothing for over 100 s | A starting node reads the whole store, and exits with the remedy |
 | With several servers, the advised steps for a lost disk failed, and the next error suggested declaring the intact servers lost | The error and the manual name all nodes that the declaration needs |
 | If 0.1.0 or 0.2.0 wrote the root to a disk that is lost before the upgrade, the cluster cannot continue. That limit had left the README with its test | The manual and the error state it, and a test shows that the disk can still return |
 | If several servers exited at once, the error of `cluster start` could quote the first line of a traceback | It quotes the last failure |
+
+That fix first also returned the parent of a new root without votes. No client can tell that from a commit that is still pending, but the simulator takes the swap for the commit, and rejected
+2 of 700 seeds. Its rule was kept, so reads still fail if the disks of all witnesses fail between a commit's blobs and its votes.
 
 Two limits remain as in 5937996. A drained and erased server of 0.1.0 or 0.2.0 needs `declare-lost` at the upgrade. An old file of those releases is accepted, since their servers have no witness records.
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+from functools import partial
 
 import pytest
 
 from dualgap.consensus.witness_record_file import SLOT_NAMES
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
+from dualgap.runtime.tasks import Batcher
 from dualgap.server.node import Server
 from tests.consensus.cluster_operator import (
     Operator,
@@ -16,6 +18,7 @@ from tests.consensus.cluster_operator import (
     restore_disks,
 )
 from tests.simulation.cluster import Machine
+from tests.storage.fakes import measure_duration
 from tests.storage.test_disk_faults import inject_errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -219,3 +222,48 @@ def test_server_with_unreadable_witness_records_exits_with_the_cause():
             await operator.send_request(api.ListDatasets(), 10.0)
 
     operator.run_steps(start_with_read_errors)
+
+
+@pytest.mark.parametrize("server_count", [1, 2])
+@pytest.mark.parametrize("fault", ["read_only", "stalled"])
+@pytest.mark.parametrize("is_commit_pending", [False, True])
+def test_reads_while_no_witness_can_vote(is_commit_pending, fault, server_count):
+    """The store has a successor of the last acknowledged record. Only a new root stops reads."""
+    operator = Operator(1, server_count)
+    (coordinator,), faults = operator.cluster.list_machines("coordinator"), [fault]
+
+    async def refuse_changes(service, changes):
+        if "read_only" in faults:
+            raise UnavailableError("Read-only file system")
+        while faults:
+            await asyncio.sleep(0.1)
+        await service._store_changes(changes)
+
+    async def read_without_votes():
+        await operator.start_machines(operator.machines)
+        await asyncio.sleep(60.0)  # The last horizon is committed.
+        await operator.commit_drains(True)
+        acknowledged = operator.read_record()
+        for server in operator.servers:
+            service = server.node._witness_service
+            service._writes = Batcher(partial(refuse_changes, service))
+        if is_commit_pending:
+            with pytest.raises(UnavailableError):
+                await operator.send_request(api.DrainNode("worker-0", False), 5.0)
+        await asyncio.sleep(5.0)
+        assert operator.read_record().revision > acknowledged.revision
+        assert (operator.read_record().pointer != acknowledged.pointer) == is_commit_pending
+        for _ in range(2):  # The second time, the coordinator has restarted.
+            if is_commit_pending:
+                with pytest.raises(UnavailableError, match="server-0"):
+                    await operator.send_request(api.ListDatasets(), 5.0)
+            else:
+                await operator.send_request(api.ListDatasets(), 5.0)
+                assert await measure_duration(operator.send_request(api.ListDatasets(), 5.0)) < 0.5
+            await operator.stop_machines([coordinator])
+            await operator.start_machines([coordinator])
+        faults.clear()
+        await operator.commit_drains(False)
+        assert not await operator.is_worker_drained()
+
+    operator.run_steps(read_without_votes)

@@ -95,6 +95,7 @@ class RootRegister:
         # Once this record is acknowledged, its votes are also promises for one proposal of a
         # successor.
         self._last_proposal: RootRecord | None = None
+        self._record_without_votes: RootRecord | None = None
 
     @property
     def cluster_id(self) -> str:
@@ -266,7 +267,15 @@ class RootRegister:
         if not record.witnesses and self._recovery_error:
             raise UnavailableError(f"the cluster has no leader: {self._recovery_error}")
         prefetches[0](record.pointer)
-        witness_record = await self._store_witness_records(record)
+        if record == self._record_without_votes and (pointer := await self._read_parent(record)):
+            return pointer  # A stalled disk does not delay every read.
+        try:
+            witness_record = await self._store_witness_records(record)
+        except UnavailableError as error:
+            has_vote = isinstance(error, MissingVoteError)
+            if has_vote or not (pointer := await self._read_parent(record)):
+                raise
+            return pointer
         if witness_record == record:
             return record.pointer
         while True:
@@ -286,6 +295,15 @@ class RootRegister:
             has_acknowledged_parent = witness_record.previous_pointer != witness_record.pointer
             if is_bounded and witness_record.revision > record.revision and has_acknowledged_parent:
                 return witness_record.previous_pointer
+
+    async def _read_parent(self, record: RootRecord) -> RootPointer | None:
+        """Return the committed pointer if no witness has voted for record, as on failed disks."""
+        parent = await self._witness_records.read_unanimous_parent(record)
+        self._record_without_votes = record if parent else None
+        if parent is None:
+            return None
+        self._newest_acknowledged = select_newest([self._newest_acknowledged, parent])
+        return parent.pointer
 
     async def _store_witness_records(self, record: RootRecord) -> RootRecord:
         if not record.witnesses:

@@ -331,6 +331,28 @@ class WitnessClient:
             if witness_record.rank >= record.rank
         }
 
+    async def read_unanimous_parent(self, record: RootRecord) -> RootRecord | None:
+        """Return the parent of a unanimous record, if that is the newest vote of all its witnesses.
+
+        It is then acknowledged, and no successor was when this call began. A record that changes
+        the pointer has no such result, because a swap of the store counts as its commit.
+        """
+        if not record.is_unanimous or record.pointer != record.previous_pointer:
+            return None
+        addresses = {self.resolve_address(item): item for item in record.all_witnesses}
+        replies = await self.call_servers(addresses, PeekWitnessRecord(), PEEK_TIMEOUT)
+        votes = {
+            addresses[key]: reply
+            for key, reply in replies.items()
+            if reply.node_id == addresses[key].node_id
+        }
+        parent = select_newest([INITIAL_RECORD, *(item.witness_record for item in votes.values())])
+        is_previous = parent.revision + 1 == record.revision and parent.is_unanimous
+        is_parent = is_previous and parent.pointer == record.previous_pointer
+        # After a declaration of loss, record can have witnesses that its parent lacks.
+        has_all_votes = _has_quorum(record, votes) and _is_acknowledged(parent, votes)
+        return parent if is_parent and has_all_votes else None
+
     async def read_chain(self, stored: RootRecord) -> WitnessRecordChain:
         """Return the witness records of all known servers, and of the witnesses of stored."""
         addresses = [server.address for server in self._blobs.server_set.servers]
