@@ -13,5 +13,5 @@ only if over a third of the workers reported it, and each had exactly a third. T
 
 **Cost.** If that many workers are themselves at fault, one healthy server gives up its shards for a while, as it already did if they all named it.
 
-**Open.** The shard returns whenever its server's suspension ends, and a round then waits for a transfer timeout again, 4 to 7 s in the simulator.
-Avoiding that needs a probe of the links before each return, which was not tried. `test_cut_between_two_zones_delays_only_the_first_round` is expected to fail.
+**Remained.** The shard returns whenever its server's suspension ends, and a round then waits for a transfer timeout again, 4 to 7 s in the simulator.
+[partial-partitions.md](../partial-partitions.md) closes this, and replaces the fix above.

@@ -10,8 +10,8 @@
 
 **Test.** `test_leader_relays_the_copies_between_disconnected_servers`.
 
-**Open.** If the link drops packets, each such commit first waits 10 s for the direct copy: 8 rounds committed in 90 s, against about 20 per second
-without the cuts. f43e12c has no such delay. Draining the leader ends it. `test_relay_does_not_wait_for_the_timeout_of_a_direct_copy` is expected to fail.
+**Remained.** If the link drops packets, each such commit first waits 10 s for the direct copy: 8 rounds committed in 90 s, against about 20 per second
+without the cuts. f43e12c has no such delay. [partial-partitions.md](../partial-partitions.md) closes this.
 
 **Failed attempt.** b87ecd6 also relayed a copy that was late by 1 s, which gave 20 rounds in 32 s. It [failed valid imports](bug-early-relay-fails-imports.md), and was undone.
 

@@ -18,3 +18,5 @@ leader resigns only for a coordinator that answers.
 
 **Cost.** In each second without a round, up to 16 small calls to servers, and with an active job as many to workers. A
 resignation takes up to 1 s longer. `CountReachableNodes` is a new request; a coordinator of 0.2.0 counts as not answering.
+
+[partial-partitions.md](../partial-partitions.md) generalizes this fix.

@@ -18,3 +18,5 @@ Nothing is suspended unless such servers are a minority. On real processes with 
 **Cost.** Ten small calls per server, once per job and leader, and only if the first round takes over 1 s. Workers and servers now serve
 `CountReachableNodes`, which has a new optional field. Those of release 0.2.0 refuse it, which counts as no answer.
 A later cut, or one from only some workers, is still found by the transfer timeout.
+
+[partial-partitions.md](../partial-partitions.md) generalizes this fix.

@@ -21,3 +21,4 @@ without that file, and in the simulator, every lost term still counts.
 
 **Open.** A leader that freezes during a backoff for real overload is replaced after up to 26 s. Like a busy one, it neither renews nor answers,
 so a follower cannot tell them apart. `test_frozen_leader_is_replaced_within_two_seconds_after_overloaded_terms` is expected to fail.
+[partial-partitions.md](../partial-partitions.md) ends the backoff for a leader that is only cut off from the store, and has the other attempts.

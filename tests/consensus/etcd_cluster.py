@@ -32,7 +32,7 @@ async def wait_until_exited(process):
 
 
 class EtcdCluster:
-    def __init__(self, directory, tls_directory=None, member_count=3):
+    def __init__(self, directory, tls_directory=None, member_count=3, advertised_host="127.0.0.1"):
         self.indices = range(member_count)
         self.directories = [directory / f"metadata-{index}" for index in self.indices]
         self.tls_directory = tls_directory
@@ -42,7 +42,7 @@ class EtcdCluster:
             [self.reservations.reserve_unused_port() for _ in self.indices] for _ in range(3)
         )
         scheme = "https" if tls_directory else "http"
-        self.endpoints = [f"{scheme}://127.0.0.1:{port}" for port in self.ports]
+        self.endpoints = [f"{scheme}://{advertised_host}:{port}" for port in self.ports]
         self.store = open_metadata_store(self.endpoints, self.tls)
         self.processes = {}
 
@@ -60,6 +60,7 @@ class EtcdCluster:
             command = [*DUALGAP_COMMAND, "metadata"]
             command += ["--data-directory", self.directories[index]]
             command += ["--listen", f"127.0.0.1:{self.ports[index]}"]
+            command += ["--advertise", self.endpoints[index].partition("://")[2]]
             command += ["--metadata-endpoints", ",".join(self.endpoints[:member_count])]
             command += ["--peer-ports", ",".join(map(str, self.peer_ports[:member_count]))]
             command += ["--ready-port", str(self.ready_ports[index])]

@@ -102,6 +102,10 @@ async def refuse_probe(address, timeout):
     raise UnavailableError(f"cannot connect to {address}")
 
 
+async def answer_probe(address, timeout):
+    await asyncio.sleep(0.001)
+
+
 async def expire_probe(address, timeout):
     await asyncio.sleep(timeout)
     raise CallTimeoutError(f"{address} did not answer")
@@ -112,12 +116,37 @@ async def expire_probe(address, timeout):
     [
         {"probe_address": expire_probe, "get_runnable_time": lambda: 0.0},
         {"probe_address": refuse_probe},
+        {"probe_address": answer_probe},
     ],
-    ids=["paused", "killed after overload"],
+    ids=["paused", "killed after overload", "cut off from the store after overload"],
 )
 @use_virtual_time
 async def test_leader_is_replaced_within_two_seconds_after_short_terms(options):
     assert max(await measure_repeated_failovers(**options)) < 2
+
+
+@use_virtual_time
+async def test_killed_leader_is_replaced_before_its_lease_expires():
+    assert max(await measure_repeated_failovers(probe_address=refuse_probe)) < 0.7
+
+
+@use_virtual_time
+async def test_follower_whose_calls_are_rejected_deposes_no_leader():
+    store, leader, _ = await create_leases()
+    store.latency, follower = 0.1, LeaderLease(store, "b", refuse_probe)
+    tasks = [asyncio.create_task(call) for call in (leader.hold_lease(), follower.acquire_lease())]
+    await asyncio.sleep(60)
+    assert not any(task.done() for task in tasks)
+
+
+@use_virtual_time
+async def test_lease_passes_to_the_named_successor():
+    store, leader, follower = await create_leases()
+    await leader.release_lease("c")
+    acquisition = asyncio.create_task(follower.acquire_lease())
+    await asyncio.sleep(0.5)
+    assert await measure_duration(LeaderLease(store, "c").acquire_lease()) < 0.1
+    assert not acquisition.done()
 
 
 @mark_known_issue("slow-failover-after-short-terms")

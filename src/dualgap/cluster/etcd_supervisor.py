@@ -25,6 +25,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 
 from aiohttp import web
 
+from dualgap.cluster.etcd_leadership import monitor_leadership
 from dualgap.cluster.etcd_process import (
     READY_PORT_OFFSET,
     EtcdSettings,
@@ -48,6 +49,7 @@ from dualgap.consensus.etcd_store import create_read_transaction
 from dualgap.consensus.metadata import MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.tasks import TaskSet
 from dualgap.transport.http import add_ready_route, create_application
 from dualgap.transport.tls import load_tls
 
@@ -166,8 +168,11 @@ class _Supervisor:
 
     async def _run_member(self, existing_peer_urls: Sequence[str]) -> None:
         """Return when etcd exits, or when it cannot become part of a quorum."""
-        with run_etcd(self._settings, existing_peer_urls) as process:
+        with run_etcd(self._settings, existing_peer_urls) as process, TaskSet() as tasks:
             logger.info("etcd_started pid=%d is_learner=%s", process.pid, bool(existing_peer_urls))
+            tasks.start_task(
+                monitor_leadership(self._gateway, self._settings.endpoint, process.send_signal)
+            )
             discard_reason = await self._monitor_member(process.poll)
             logger.warning("etcd_restarting exit_status=%s", process.poll())
         if discard_reason:

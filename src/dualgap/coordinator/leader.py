@@ -9,14 +9,15 @@ from typing import Any
 from dualgap.coordinator.dataset_queue import DatasetQueue
 from dualgap.coordinator.jobs.job_queue import JobQueue
 from dualgap.coordinator.jobs.preloader import Preloader
+from dualgap.coordinator.jobs.server_links import LinkMonitor
 from dualgap.coordinator.maintenance.file_workers import FileWorkers
 from dualgap.coordinator.maintenance.garbage_collector import GarbageCollector
 from dualgap.coordinator.maintenance.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.state.term import TICK_SECONDS, Term
-from dualgap.errors import UnavailableError
-from dualgap.membership.heartbeats import Heartbeat, HeartbeatReply
+from dualgap.errors import DualgapError, UnavailableError
+from dualgap.membership.heartbeats import AnnounceLeader, Heartbeat, HeartbeatReply
 from dualgap.membership.liveness import Member
 from dualgap.migrations.identity_migration import IdentityMigration
 from dualgap.migrations.weight_migration import migrate_weights
@@ -71,9 +72,11 @@ class Leader:
         """Raise UnavailableError when the term must end."""
         await gather_results(
             [
+                self._announce_term(),
                 self._run_clock(),
                 self._run_maintenance(),
                 self._jobs.run(),
+                LinkMonitor(self._term, self._is_round_overdue).run(),
                 self._collector.run(),
                 migrate_weights(self._term),
             ]
@@ -146,6 +149,22 @@ class Leader:
         deadline = get_loop_time() + WORKER_DISCOVERY_SECONDS - self._membership.time
         while get_loop_time() < deadline and node_id not in self._term.registry.list_known_nodes():
             await asyncio.sleep(TICK_SECONDS)
+
+    async def _announce_term(self) -> None:
+        context = self._term.context
+
+        async def notify_node(address: str) -> None:
+            with contextlib.suppress(DualgapError):
+                request = AnnounceLeader(context.address)
+                await context.network.call(address, request, WORKER_DISCOVERY_SECONDS)
+
+        members = self._term.registry.list_known_nodes().values()
+        addresses = filter(None, (member.identity.address for member in members))
+        await gather_results(map(notify_node, addresses))
+
+    def _is_round_overdue(self) -> bool:
+        runner = self._jobs.runner
+        return runner is not None and self._membership.time > runner.overdue_time
 
     async def _run_clock(self) -> None:
         while not self._term.writer.is_fenced:

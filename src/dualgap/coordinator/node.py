@@ -19,7 +19,7 @@ from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.state.reads import StateReader
 from dualgap.coordinator.state.root_writer import RootWriter
 from dualgap.coordinator.state.term import TICK_SECONDS, BlockTableCache, Term
-from dualgap.coordinator.step_down import StepDownMonitor
+from dualgap.coordinator.step_down import StepDownError, StepDownMonitor
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.membership.heartbeats import (
     GetIdentity,
@@ -203,13 +203,15 @@ class Coordinator:
     async def _run_elections(self) -> None:
         await self._link.joined.wait()
         while True:
+            successor_address = None
             try:
                 await self._lease.acquire_lease()
                 await gather_results([self._hold_lease(), self._run_term()])
             except UnavailableError as error:
                 logger.warning("term_ended reason=%r", str(error))
-            with contextlib.suppress(UnavailableError):
-                await self._lease.release_lease()
+                if isinstance(error, StepDownError):
+                    successor_address = error.successor_address
+            await self._lease.release_lease(successor_address)
             await asyncio.sleep(CANDIDACY_DELAY_SECONDS)
 
     async def _prefetch_tables(self) -> None:

@@ -1,25 +1,30 @@
-"""Ends the term of a leader that is drained, or that reaches fewer nodes than a successor would."""
+"""Ends the term of a leader that is drained, or that can use fewer nodes than a successor could."""
 
 import asyncio
 import contextlib
 import random
-from collections import Counter
-from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from dualgap.consensus.lease import LEASE_KEY
-from dualgap.coordinator.state.term import Term
+from dualgap.coordinator.state.term import TICK_SECONDS, Term
 from dualgap.errors import UnavailableError
-from dualgap.membership.heartbeats import CountReachableNodes, NodeIdentity
+from dualgap.membership.heartbeats import ListReachableNodes, NodeIdentity
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import list_registered_nodes
-from dualgap.node.reachability import count_reachable_nodes
+from dualgap.node.reachability import list_reachable_nodes
 from dualgap.protocol.api import Role
-from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.tasks import TaskSet
+from dualgap.transport.calls import Request
 
-CHECK_INTERVAL = 1.0
-PROBE_TIMEOUT = 0.5
+CHECK_INTERVAL = 0.5
+MIN_PROBE_TIMEOUT = 0.5
+# A worker's probe may take this many timeouts, because it includes the worker's own probes.
+WORKER_TIMEOUT_FACTOR = 1.5
 MAX_PROBED_NODE_COUNT = 16
-MAX_PROBE_FAILURE_COUNT = 3
+# A leader whose membership clock ran for less of a check is overloaded, and ignores its timeouts.
+MIN_CLOCK_FRACTION = 0.8
 # A leader does not step down earlier than this, which gives all nodes time to find it.
 MIN_TERM_SECONDS = 5.0
 # Replaces MIN_TERM_SECONDS if the last step-down did not help, and no better successor is known.
@@ -27,116 +32,173 @@ MIN_TERM_SECONDS = 5.0
 REPEATED_TERM_SECONDS = 60.0
 
 
+class ProbeNodes(Request[dict[str, bool]], frozen=True):
+    """Return, for each of nodes that answers a coordinator, whether it is *usable*.
+
+    A worker is usable if it reaches min_server_count of servers, and a server always. A coordinator
+    that cannot read the lease returns no node.
+    """
+
+    nodes: tuple[NodeIdentity, ...]
+    servers: tuple[NodeIdentity, ...]
+    min_server_count: int
+    timeout: float
+
+
+class StepDownError(UnavailableError):
+    def __init__(self, reason: str, successor_address: str | None) -> None:
+        super().__init__(f"stepping down because {reason}")
+        self.successor_address = successor_address
+
+
 class StepDownMonitor:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         # Whether this coordinator has stepped down since it last reached most nodes as the leader.
         self._has_stepped_down = False
-        self._probe_failure_counts = Counter[Role]()
         self._random = random.Random(context.node_id)
-        context.router.add_handler(CountReachableNodes, self._handle_count_request)
+        context.router.add_handler(ProbeNodes, self._handle_probe)
 
     async def monitor_term(self, term: Term) -> None:
-        """Raise UnavailableError when the leader must step down."""
-        self._probe_failure_counts.clear()
-        reason = None
-        while reason is None:
-            previous_heads = _list_job_heads(term)
+        """Raise StepDownError when the leader must step down."""
+        while True:
+            heads = _list_job_heads(term)
             await asyncio.sleep(CHECK_INTERVAL)
-            if term.membership.time >= MIN_TERM_SECONDS:
-                with contextlib.suppress(UnavailableError):
-                    reason = await self._find_reason(term, _list_job_heads(term) != previous_heads)
-        self._has_stepped_down = True
-        raise UnavailableError(f"stepping down because {reason}")
+            if term.membership.time < MIN_TERM_SECONDS:
+                continue
+            roles: list[Role] = ["server", "worker"] if _list_job_heads(term) else ["server"]
+            try:
+                if self._context.node_id in term.membership.drained_nodes:
+                    await self._check_drain(term)
+                if all(await gather_results(self._check_role(term, role, heads) for role in roles)):
+                    self._has_stepped_down = False
+            except StepDownError:
+                self._has_stepped_down = True
+                raise
+            except UnavailableError:
+                continue
 
-    async def _find_reason(self, term: Term, has_progress: bool) -> str | None:
-        is_drained = self._context.node_id in term.membership.drained_nodes
-        if is_drained and await self._has_eligible_successor(term):
-            return "this coordinator is drained"
-        roles: list[Role] = ["server", "worker"] if _list_job_heads(term) else ["server"]
-        is_healthy = True
-        for role in roles:
-            nodes = self._sample_nodes(term, role)
-            if (count := await self._measure_outage(term, role, nodes, has_progress)) is not None:
-                is_healthy = False
-                if await self._has_better_successor(term, nodes, count):
-                    return f"too many {role}s are unreachable"
-        self._has_stepped_down &= not is_healthy
-        return None
+    async def _check_drain(self, term: Term) -> None:
+        """Step down for a successor that reaches most servers, or as many as this coordinator."""
+        probe = self._create_probe(term, "server")
+        replies = await self._query_successors(term, probe)
+        counts = {address: len(reply) for address, reply in replies.items() if reply}
+        if address := max(counts, key=counts.__getitem__, default=None):
+            has_majority = 2 * counts[address] > len(probe.nodes)
+            if has_majority or counts[address] >= len(await self._probe_nodes(probe)):
+                raise StepDownError("this coordinator is drained", address)
 
-    def _sample_nodes(self, term: Term, role: Role) -> list[NodeIdentity]:
-        nodes = [node for node in term.registry.list_undrained_nodes(role) if node.address]
-        return self._random.sample(nodes, min(len(nodes), MAX_PROBED_NODE_COUNT))
-
-    async def _measure_outage(
-        self, term: Term, role: Role, nodes: list[NodeIdentity], has_progress: bool
-    ) -> int | None:
-        """Count the reachable ones in nodes if too few of role are reachable in both directions."""
-        membership = term.membership
-        live_ids = set(filter(membership.has_recent_heartbeat, membership.members))
-        live = [node for node in nodes if node.node_id in live_ids]
-        count = len(live) if has_progress else await self._count_reachable_nodes(live)
-        failure_counts = self._probe_failure_counts
-        has_failed = count < len(live) and 2 * count <= len(nodes)
-        failure_counts[role] = failure_counts[role] + 1 if has_failed else 0
-        if failure_counts[role] >= MAX_PROBE_FAILURE_COUNT:
-            return count
-        role_ids = (member.identity.node_id for member in membership.list_members(role))
-        if live_ids.isdisjoint(role_ids) or membership.is_majority_unreachable(role):
-            return len(live)
-        return None
-
-    async def _has_eligible_successor(self, term: Term) -> bool:
-        """Whether a successor reaches most servers, or as many as this coordinator."""
-        servers = self._sample_nodes(term, "server") or [
-            member.identity for member in term.membership.list_members("server")
-        ]
-        count = max(filter(None, await self._query_successors(term, servers)), default=0)
-        return count > 0 and (
-            2 * count > len(servers) or count >= await self._count_reachable_nodes(servers)
-        )
-
-    async def _has_better_successor(
-        self, term: Term, nodes: list[NodeIdentity], reachable_count: int
-    ) -> bool:
-        """A successor may be better if it does not answer, or if there are no nodes to probe."""
-        may_speculate = not self._has_stepped_down or term.membership.time > REPEATED_TERM_SECONDS
-        return any(
-            may_speculate if count is None or not nodes else count > reachable_count
-            for count in await self._query_successors(term, nodes)
-        )
-
-    async def _query_successors(self, term: Term, nodes: list[NodeIdentity]) -> list[int | None]:
-        async def query_successor(successor: NodeIdentity) -> int | None:
-            with contextlib.suppress(UnavailableError):
-                request, network = CountReachableNodes(tuple(nodes)), self._context.network
-                return await network.call(successor.address, request, 2 * PROBE_TIMEOUT)
-            return None
-
-        return await gather_results(map(query_successor, await self._list_successors(term)))
-
-    async def _handle_count_request(self, request: CountReachableNodes) -> int:
-        count, can_read_lease = await gather_results(
-            [self._count_reachable_nodes(request.nodes, request.timeout), self._can_read_lease()]
-        )
-        return count if can_read_lease else 0
-
-    async def _can_read_lease(self) -> bool:
-        with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(PROBE_TIMEOUT):
-                await self._context.metadata.read_value(LEASE_KEY)
+    async def _check_role(self, term: Term, role: Role, heads: list[str]) -> bool:
+        """Return whether this leader can use enough nodes of role. Step down if that helps."""
+        probe = self._create_probe(term, role)
+        if await self._measure_outage(term, role, probe, heads) is None:
             return True
+        # Simultaneous probes meet the same load.
+        with TaskSet() as tasks:
+            query = tasks.start_task(self._query_successors(term, probe))
+            own, replies = await self._measure_outage(term, role, probe, heads), await query
+        if own is None:
+            return True
+        # A node that answers this leader and is not usable would not serve a successor either.
+        counts = {
+            address: sum(is_usable and own.get(key, True) for key, is_usable in reply.items())
+            for address, reply in replies.items()
+            if reply is not None
+        }
+        reason = f"too many {role}s are unreachable"
+        address = max(counts, key=counts.__getitem__, default=None)
+        if address and counts[address] > sum(own.values()):
+            raise StepDownError(reason, address)
+        # A successor may be better if it does not answer, or if there are no nodes to probe.
+        is_unknown = len(counts) < len(replies) and len(own) < len(probe.nodes)
+        may_speculate = not self._has_stepped_down or term.membership.time > REPEATED_TERM_SECONDS
+        if may_speculate and (is_unknown or (replies and not probe.nodes)):
+            raise StepDownError(reason, None)
         return False
 
-    async def _list_successors(self, term: Term) -> list[NodeIdentity]:
+    def _create_probe(self, term: Term, role: Role) -> ProbeNodes:
+        membership = term.membership
+        servers = self._sample_nodes(term, "server") or tuple(
+            member.identity for member in membership.list_members("server")
+        )
+        return ProbeNodes(
+            servers if role == "server" else self._sample_nodes(term, role),
+            servers,
+            min(len(servers), term.blobs.server_set.majority_count),
+            max(MIN_PROBE_TIMEOUT, membership.min_absence_seconds),
+        )
+
+    def _sample_nodes(self, term: Term, role: Role) -> tuple[NodeIdentity, ...]:
+        nodes = [node for node in term.registry.list_undrained_nodes(role) if node.address]
+        return tuple(self._random.sample(nodes, min(len(nodes), MAX_PROBED_NODE_COUNT)))
+
+    async def _measure_outage(
+        self, term: Term, role: Role, probe: ProbeNodes, heads: list[str]
+    ) -> dict[str, bool] | None:
+        """Return the result of probe if too few nodes of role send heartbeats and are usable.
+
+        A commit since the jobs had heads replaces the probe.
+        """
+        membership, start_time = term.membership, get_loop_time()
+        start_clock_time = membership.time
+        live_ids = set(filter(membership.has_recent_heartbeat, membership.members))
+        live = tuple(node for node in probe.nodes if node.node_id in live_ids)
+        results = dict.fromkeys((node.node_id for node in live), True)
+        if _list_job_heads(term) == heads:
+            probed = await self._probe_nodes(replace(probe, nodes=live))
+            seconds = get_loop_time() - start_time - TICK_SECONDS
+            is_timely = membership.time - start_clock_time >= MIN_CLOCK_FRACTION * seconds
+            if is_timely and _list_job_heads(term) == heads:
+                results = probed
+        usable_count = sum(results.values())
+        role_ids = (member.identity.node_id for member in membership.list_members(role))
+        has_outage = (
+            (usable_count < len(live) and 2 * usable_count <= len(probe.nodes))
+            or live_ids.isdisjoint(role_ids)
+            or membership.is_majority_unreachable(role)
+        )
+        return results if has_outage else None
+
+    async def _query_successors(
+        self, term: Term, probe: ProbeNodes
+    ) -> dict[str, dict[str, bool] | None]:
+        """Return each undrained coordinator's reply, or None if it gives none, by address."""
+
+        async def query_successor(address: str) -> tuple[str, dict[str, bool] | None]:
+            timeout = (WORKER_TIMEOUT_FACTOR + 1) * probe.timeout
+            with contextlib.suppress(UnavailableError):
+                return address, await self._context.network.call(address, probe, timeout)
+            return address, None
+
         excluded_ids = (self._context.node_id, *term.membership.drained_nodes)
         coordinators = await list_registered_nodes(self._context.metadata, "coordinator")
-        return [node for node in coordinators if node.node_id not in excluded_ids]
+        addresses = [node.address for node in coordinators if node.node_id not in excluded_ids]
+        return dict(await gather_results(map(query_successor, addresses)))
 
-    async def _count_reachable_nodes(
-        self, nodes: Sequence[NodeIdentity], timeout: float = PROBE_TIMEOUT
-    ) -> int:
-        return await count_reachable_nodes(self._context.network, nodes, timeout)
+    async def _handle_probe(self, probe: ProbeNodes) -> dict[str, bool]:
+        with TaskSet() as tasks:
+            results = tasks.start_task(self._probe_nodes(probe))
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(probe.timeout):
+                    await self._context.metadata.read_value(LEASE_KEY)
+                return await results
+        return {}
+
+    async def _probe_nodes(self, probe: ProbeNodes) -> dict[str, bool]:
+        network, results = self._context.network, dict[str, bool]()
+
+        async def probe_node(node: NodeIdentity) -> None:
+            if node.role != "worker":
+                node_ids = await list_reachable_nodes(network, [node], probe.timeout)
+                return results.update(dict.fromkeys(node_ids, True))
+            with contextlib.suppress(UnavailableError):
+                request = ListReachableNodes(probe.servers, probe.timeout)
+                timeout = WORKER_TIMEOUT_FACTOR * probe.timeout
+                node_ids = await network.call(node.address, request, timeout)
+                results[node.node_id] = len(node_ids) >= probe.min_server_count
+
+        await gather_results(map(probe_node, probe.nodes))
+        return results
 
 
 def _list_job_heads(term: Term) -> list[str]:

@@ -25,17 +25,25 @@ class NodeIdentity(msgspec.Struct, frozen=True):
 
 
 class GetIdentity(Request[NodeIdentity], frozen=True):
-    """Ask which process answers at an address."""
+    """Ask which process answers at an address. Any other reply also shows that the link works."""
+
+    has_idle_timeout = True
 
 
-class CountReachableNodes(Request[int], frozen=True):
-    """Ask a node how many of nodes answer its calls within timeout.
-
-    A coordinator answers 0 if it cannot read the lease.
-    """
+class ListReachableNodes(Request[list[str]], frozen=True):
+    """Ask a worker or a server for the ids of the nodes that answer its calls within timeout."""
 
     nodes: tuple[NodeIdentity, ...]
-    timeout: float = 0.5
+    timeout: float
+
+
+class AnnounceLeader(Request[None], frozen=True):
+    """Have a node send its next heartbeat to address at once.
+
+    A deposed leader that is cut off from the metadata store would keep answering them.
+    """
+
+    address: str
 
 
 class NodeLoad(msgspec.Struct, frozen=True):

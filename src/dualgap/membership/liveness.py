@@ -28,6 +28,7 @@ class Member:
     received_byte_count: int = 0
     suspended_until: float = -math.inf
     failure_count: int = 0
+    has_exited: bool = False  # Whether it has refused a connection since its last heartbeat.
 
 
 class Membership:
@@ -41,6 +42,8 @@ class Membership:
         self.time = 0.0
         self.absence_seconds = IDLE_ABSENCE_SECONDS
         self.drained_nodes: Collection[str] = ()
+        # Nodes that get no work because of broken links to servers.
+        self.cut_off_ids: Collection[str] = set()
         self.sent_byte_count = 0
         self._mean_delay = self._peak_delay = self._delay_time = 0.0
         self.min_absence_seconds = 0.0
@@ -60,7 +63,7 @@ class Membership:
             member.identity, member.sent_byte_count = identity, 0
         self._record_interval(self.time - member.last_heartbeat_time)
         member.last_heartbeat_time, member.load = self.time, heartbeat.load
-        member.received_byte_count = heartbeat.received_byte_count
+        member.received_byte_count, member.has_exited = heartbeat.received_byte_count, False
         self.record_sent_bytes(identity.node_id, heartbeat.sent_byte_count)
 
     def record_sent_bytes(self, node_id: str, sent_byte_count: int) -> None:
@@ -76,7 +79,7 @@ class Membership:
     def suspend_node(self, node_id: str, base_seconds: float) -> None:
         """Give a node no work for base_seconds, doubled for each of its recent failures."""
         member = self.members[node_id]
-        if self.is_suspended(member):
+        if self.time < member.suspended_until:
             return
         if self.time > member.suspended_until + base_seconds * 2**MAX_BACKOFF_EXPONENT:
             member.failure_count = 0
@@ -87,13 +90,21 @@ class Membership:
         """An absent node becomes live through a heartbeat, and never through a longer timeout."""
         timeout = max(self.absence_seconds, self.min_absence_seconds)
         self._min_heartbeat_time = max(self._min_heartbeat_time, self.time - timeout)
-        return member.last_heartbeat_time >= self._min_heartbeat_time
+        return member.last_heartbeat_time >= self._min_heartbeat_time and not member.has_exited
 
     def is_suspended(self, member: Member) -> bool:
-        return self.time < member.suspended_until
+        return self.time < member.suspended_until or member.identity.node_id in self.cut_off_ids
 
     def list_members(self, role: Role) -> list[Member]:
         return [member for member in self.members.values() if member.identity.role == role]
+
+    def list_live_nodes(self, role: Role) -> dict[str, NodeIdentity]:
+        """Return the live nodes that are not drained."""
+        return {
+            member.identity.node_id: member.identity
+            for member in self.list_members(role)
+            if self.is_live(member) and member.identity.node_id not in self.drained_nodes
+        }
 
     def list_available_nodes(self, role: Role) -> dict[str, NodeIdentity]:
         """Return the nodes that may be given work.
@@ -102,9 +113,7 @@ class Membership:
         that fails is then suspended alone.
         """
         live = [
-            member
-            for member in self.list_members(role)
-            if self.is_live(member) and member.identity.node_id not in self.drained_nodes
+            self.members[key] for key in self.list_live_nodes(role) if key not in self.cut_off_ids
         ]
         suspended = list(filter(self.is_suspended, live))
         if 2 * len(suspended) > len(live):

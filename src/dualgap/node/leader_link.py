@@ -24,17 +24,18 @@ from dualgap.errors import (
 )
 from dualgap.membership.heartbeats import (
     MIN_HEARTBEAT_SECONDS,
-    CountReachableNodes,
+    AnnounceLeader,
     GetIdentity,
     Heartbeat,
     LeaderRedirect,
+    ListReachableNodes,
     NodeIdentity,
     NodeLoad,
 )
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
 from dualgap.node.context import NodeContext
 from dualgap.node.duplicate_nodes import require_stopped_process
-from dualgap.node.reachability import count_reachable_nodes
+from dualgap.node.reachability import list_reachable_nodes
 from dualgap.node.readiness import CheckReadiness, require_ready_role
 from dualgap.protocol.api import Role
 from dualgap.runtime.concurrency import Notifier, gather_results, get_loop_time
@@ -127,13 +128,16 @@ class LeaderLink:
         self._version_error: str | None = None
         self.join_error = "it is starting"
         self._has_leader = False
+        self._announced_address: str | None = None
+        self._search_timeout: asyncio.Timeout | None = None
         context.router.is_coordinator = role == "coordinator"
         context.router.add_handler(GetIdentity, self._get_identity)
+        context.router.add_handler(AnnounceLeader, self._switch_leader)
         context.router.add_handler(CheckReadiness, self._check_readiness, Access.READER)
         if role != "coordinator":
             context.router.add_handler(
-                CountReachableNodes,
-                lambda probe: count_reachable_nodes(context.network, probe.nodes, probe.timeout),
+                ListReachableNodes,
+                lambda probe: list_reachable_nodes(context.network, probe.nodes, probe.timeout),
             )
 
     @property
@@ -212,6 +216,11 @@ class LeaderLink:
     async def _get_identity(self, request: GetIdentity) -> NodeIdentity:
         return self.identity
 
+    async def _switch_leader(self, request: AnnounceLeader) -> None:
+        self._announced_address, self._unanswered_counts[request.address] = request.address, 0
+        if self._search_timeout and not self._search_timeout.expired():
+            self._search_timeout.reschedule(0)
+
     async def _check_readiness(self, request: CheckReadiness) -> None:
         if not self.joined.is_set():
             raise UnavailableError(f"this node has not joined the cluster: {self.join_error}")
@@ -272,25 +281,37 @@ class LeaderLink:
     async def _follow_leaders(self) -> None:
         next_discovery_time = get_loop_time() + self._compute_discovery_delay()
         while True:
-            if not self._coordinator_addresses or get_loop_time() >= next_discovery_time:
+            is_due = not self._coordinator_addresses or get_loop_time() >= next_discovery_time
+            if is_due and not self._announced_address:
                 start_time = get_loop_time()
                 with contextlib.suppress(UnavailableError):
                     await self._discover_nodes()
                 self._poll_seconds = get_loop_time() - start_time
                 next_discovery_time = get_loop_time() + self._compute_discovery_delay()
-            if await self._follow_one_leader() and self.identity.role == "worker":
-                # All workers lose a leader at once. Their reads would delay the election.
-                counts = map(self._unanswered_counts.get, self._coordinator_addresses)
-                has_successor = not all(counts)
-                delay = has_successor * (1 + self._jitter) * WORKER_DISCOVERY_SECONDS
-                next_discovery_time = max(next_discovery_time, get_loop_time() + delay)
-            delay = min(MAX_REDIRECT_SECONDS, REDIRECT_BACKOFF_FACTOR * self._poll_seconds)
-            await asyncio.sleep(max(MIN_HEARTBEAT_SECONDS / 3, delay))
+            with contextlib.suppress(TimeoutError):  # An announcement restarts the search.
+                try:
+                    async with asyncio.timeout(None) as self._search_timeout:
+                        if await self._follow_one_leader() and self.identity.role == "worker":
+                            next_discovery_time = max(
+                                next_discovery_time, get_loop_time() + self._compute_loss_delay()
+                            )
+                        delay = REDIRECT_BACKOFF_FACTOR * self._poll_seconds
+                        delay = min(MAX_REDIRECT_SECONDS, delay)
+                        await asyncio.sleep(max(MIN_HEARTBEAT_SECONDS / 3, delay))
+                finally:
+                    self._search_timeout = None
+
+    def _compute_loss_delay(self) -> float:
+        """All workers lose a leader at once. Their reads would delay the election."""
+        has_successor = not all(map(self._unanswered_counts.get, self._coordinator_addresses))
+        return has_successor * (1 + self._jitter) * WORKER_DISCOVERY_SECONDS
 
     async def _follow_one_leader(self) -> bool:
         """Try each coordinator, unreachable ones last. Return whether one was the leader."""
         counts = self._unanswered_counts
-        for address in sorted(self._coordinator_addresses, key=lambda key: bool(counts.get(key))):
+        addresses = sorted(self._coordinator_addresses, key=lambda key: bool(counts.get(key)))
+        announced_address, self._announced_address = self._announced_address, None
+        for address in filter(None, dict.fromkeys([announced_address, *addresses])):
             if redirect_address := await self._send_heartbeats(address):
                 await self._send_heartbeats(redirect_address)
             has_had_leader, self._has_leader = self._has_leader, False

@@ -85,6 +85,12 @@ class FindBlobs(Request[list[Digest]], frozen=True):
     includes_unsynced: bool = False
 
 
+class ProbeServer(Request[None], frozen=True):
+    """Succeeds once the server answers. The bytes of other replies extend its timeout."""
+
+    has_idle_timeout = True
+
+
 class CheckDisk(Request[None], frozen=True):
     """Raises UnavailableError if the server's writes fail although its disk is not full."""
 

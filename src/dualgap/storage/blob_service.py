@@ -24,6 +24,7 @@ from dualgap.storage.blob_messages import (
     DeleteBlobs,
     FindBlobs,
     ListBlobs,
+    ProbeServer,
     PutBlob,
     ReadExtents,
     RelayPutBlob,
@@ -39,6 +40,7 @@ from dualgap.storage.pack_store import (
     SequencedBlob,
 )
 from dualgap.storage.range_stream import create_whole_range, stream_ranges
+from dualgap.storage.source_links import SourceLinks
 from dualgap.storage.weights import HEADER_SIZE, is_weight_blob
 from dualgap.transport.calls import Access, AnyRequest, Router
 
@@ -84,12 +86,14 @@ class BlobService:
         self._blobs = blobs
         self._admit_write = admit_write
         self._store = PackStore(disk)
+        self._source_links = SourceLinks(blobs.network)
         self._scan_id = NO_SCAN_ID
         self._reserved_byte_count = 0
         self._refused_copy_size, self._refusal_time = 0, 0.0
         self._index_loaded = asyncio.Event()
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
         self._bulk_writes = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
+        router.add_handler(ProbeServer, lambda _: asyncio.sleep(0))
         self._add_handler(PutBlob, self._put_blob, Access.OPERATOR)
         self._add_handler(RelayPutBlob, self._relay_blob, Access.OPERATOR)
         self._add_handler(ReadExtents, self._read_extents, Access.OPERATOR)
@@ -317,11 +321,12 @@ class BlobService:
         local_blobs = await self._store.read_blobs(request.digests)
         contents: dict[Digest, Buffer] = {blob.digest: blob.content for blob in local_blobs}
         address, network = request.source_address, self._blobs.network
-        corrupt_ranges = await stream_ranges(
+        transfer = stream_ranges(
             lambda read: network.call(address, read, REPLICATION_READ_TIMEOUT),
             [create_whole_range(digest) for digest in request.digests if digest not in contents],
             contents,
         )
+        corrupt_ranges = await self._source_links.await_transfer(address, transfer)
         # Surplus replicas are deleted only after a rewrite of the others, also on full servers.
         is_rewrite = len(contents) == len(local_blobs)
         reserve_size = REWRITE_RESERVE_SIZE if is_rewrite else RECORD_RESERVE_SIZE

@@ -22,7 +22,8 @@ from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, selec
 from dualgap.storage.range_stream import create_whole_range, stream_ranges
 from dualgap.transport.calls import Network
 
-# Servers that have not answered by then are awaited only for blobs that no other server has.
+# Absent servers, and those that have not answered by then, are awaited only for blobs that no other
+# server has.
 HEDGE_DELAY = 0.25
 QUERY_TIMEOUT = 5.0
 COPY_TIMEOUT = 15.0
@@ -150,6 +151,10 @@ class DurabilityCheck:
             min_count = 0
             while queries.pending_count and min_count < replica_count:
                 can_copy = min_count and len(self._responsive) >= replica_count
+                if can_copy and not self.list_silent_ids(
+                    [item for item in servers if item.is_live]
+                ):
+                    return
                 query = await queries.poll_task(HEDGE_DELAY if can_copy else QUERY_TIMEOUT)
                 if query is None:
                     return

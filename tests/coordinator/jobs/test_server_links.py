@@ -9,7 +9,6 @@ from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.runtime.concurrency import get_loop_time
 from tests.coordinator.jobs.test_failing_workers import run_job
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -43,17 +42,19 @@ def test_job_starts_promptly_with_a_partly_connected_server(unreachable_role):
 def test_slow_workers_in_the_first_round_suspend_no_server(monkeypatch, slow_messages):
     simulation = Simulation(Scenario(0, server_count=5, activities=(), read_seconds=50.0))
     states, sent_names, suspensions = simulation.history.states, set(), []
-    target = "dualgap.coordinator.jobs.shard_pool.ShardPool._suspend_node"
+    target = "dualgap.coordinator.jobs.shard_pool.ShardPool.suspend_server"
     monkeypatch.setattr(target, lambda *arguments: suspensions.append(arguments))
 
     def delay_messages(source, target, name):
         sent_names.add(name)
+        for leader in simulation.cluster.list_leaders():
+            suspensions.extend(leader.node._leader._membership.cut_off_ids)
         is_slow = source.startswith("worker") and name in slow_messages
         return 6.0 * (is_slow and not states[-1].jobs[-1].round_count)
 
     simulation.cluster.bus.rules.append(delay_messages)
     simulation.run_scenario(lambda: run_job(simulation, "job", gap=0.01))
-    assert "CountReachableNodes" in sent_names and not suspensions
+    assert "ListReachableNodes" in sent_names and not suspensions
 
 
 def run_rounds_with_zone_cut(worker_count, seconds=45.0):
@@ -96,8 +97,6 @@ def test_rounds_continue_with_a_cut_between_two_zones(worker_count):
     assert len(run_rounds_with_zone_cut(worker_count)) >= 20
 
 
-@mark_known_issue("cut-between-two-zones-stalls-rounds")
 def test_cut_between_two_zones_delays_only_the_first_round():
     times = [*run_rounds_with_zone_cut(3, 80.0), 80.0]  # The last round may still be waiting.
-    if max(end - start for start, end in itertools.pairwise(times)) > 3.0:
-        raise KnownIssueError("a round waits for a transfer timeout after the suspension ends")
+    assert max(end - start for start, end in itertools.pairwise(times)) <= 3.0

@@ -209,9 +209,8 @@ class AttemptRunner:
         """Blame a server that many workers cannot reach, and workers that fail alone."""
         pool = self._pool
         counts = Counter(filter(None, (item.server_address for item in attempt.failures.values())))
-        for rank, (address, count) in enumerate(counts.most_common()):
-            # A cut between two zones divides the failures among the servers of both.
-            if 3 * (count if rank else counts.total()) > len(pool.workers):
+        for address, count in counts.items():
+            if 3 * count > len(pool.workers):
                 self._shards.suspend_server(address, f"{count} workers could not reach it")
         # A repeated attempt may call only the failing workers, and a small job has idle ones.
         has_uncalled_worker = not pool.workers.keys() <= attempt.groups.keys()

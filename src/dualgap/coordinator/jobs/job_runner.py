@@ -44,6 +44,7 @@ from dualgap.training.planning import find_class_mismatch
 logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 2.0
+MIN_OVERDUE_SECONDS = 0.4
 MAX_INLINE_DENSE_COUNT = 64
 # After this many consecutive models that passes evaluated only partly, a round waits for all rows.
 MAX_UNEVALUATED_MODEL_COUNT = 4
@@ -93,6 +94,8 @@ class JobRunner:
         self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
         self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
         self._commit_seconds = 0.0
+        # When the round becomes overdue. No measurement shortens the timeouts of the first one.
+        self.overdue_time = term.membership.time + MIN_OVERDUE_SECONDS
         term.get_elapsed_seconds(job)  # Starts this term's clock for the job.
         self._retired_ids = range(table.current_count, len(table))
         self._start_from(manifest)
@@ -100,7 +103,6 @@ class JobRunner:
     async def run_job(self) -> None:
         """Return when the job has ended, or has a new plan that needs another runner."""
         retry_seconds = 0.0
-        link_probe = asyncio.create_task(self._shards.suspend_partitioned_servers())
         try:
             while self.job.is_active:
                 timer = PhaseTimer(self._term.context.get_monotonic_time)
@@ -108,7 +110,8 @@ class JobRunner:
                     with self._term.writer.hold_write_sequence() as write_sequence:
                         await self._run_round(write_sequence, timer)
                     retry_seconds = 0.0
-                    link_probe.cancel()
+                    seconds = max(MIN_OVERDUE_SECONDS, 2 * self._timing.get_round_seconds())
+                    self.overdue_time = self._term.membership.time + seconds
                 except StalledJobError:
                     round_number = self.workers.manifest.round
                     return await restart_job_cold(self._term, self.job, self._plan, round_number)
@@ -121,7 +124,6 @@ class JobRunner:
                     retry_seconds = min(MAX_RETRY_SECONDS, retry_seconds + MIN_RETRY_SECONDS)
                     await asyncio.sleep(retry_seconds)
         finally:
-            link_probe.cancel()
             self.workers.close()
             history = self._term.worker_history
             history.round_seconds[self.job.options.model] = self._timing.get_round_seconds()

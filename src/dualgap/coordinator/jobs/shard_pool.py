@@ -1,6 +1,5 @@
 """Places a job's shards on servers, calls them, and moves them off failed or slow servers."""
 
-import asyncio
 import logging
 import math
 import statistics
@@ -10,7 +9,6 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from dualgap.coordinator.jobs.server_links import find_partitioned_servers
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import MemoryFullError, NotCertifiedError, UnavailableError
 from dualgap.membership.heartbeats import NodeIdentity
@@ -29,7 +27,6 @@ RequestFactory = Callable[[ShardReference], Request[Reply]]
 # A server is slow if its shard takes this many times the median, and that part of a deadline.
 SLOW_SERVER_RATIO = 4
 SUSPENSION_DEADLINES = 4
-LINK_PROBE_DELAY_SECONDS = 1.0
 
 
 def place_shards(
@@ -74,22 +71,13 @@ class ShardPool:
         self._earlier_calls: list[RequestFactory[Any]] = []
         self._call_seconds = np.zeros(problem.shard_count)
         self._slow_servers: list[NodeIdentity] = []
-        self._partitioned_servers: set[NodeIdentity] = set()
-        self._first_assignment = asyncio.Event()
-
-    async def suspend_partitioned_servers(self) -> None:
-        """Run this beside the first round, whose transfer timeouts no measurement shortens."""
-        await self._first_assignment.wait()
-        await asyncio.sleep(LINK_PROBE_DELAY_SECONDS)
-        for server in await find_partitioned_servers(self._term):
-            self._suspend_node(server.node_id, "cut off from the workers or the other servers")
-            self._partitioned_servers.add(server)
+        # The servers that were cut off when they got shards, because the job needs their memory.
+        self._required_ids: set[str] = set()
 
     def assign_servers(self, manifest: Manifest) -> None:
         """Prepare an attempt whose base is manifest."""
         self._suspend_slow_servers()
         self._place_shards()
-        self._first_assignment.set()
         self._moved_indices, self._earlier_calls = set(), []
         self._references = [
             ShardReference(manifest.plan, index, parts, manifest.round == 0 or not parts)
@@ -112,12 +100,9 @@ class ShardPool:
 
     def suspend_server(self, address: str, reason: str) -> None:
         for node_id in {item.node_id: item for item in self._servers if item.address == address}:
-            self._suspend_node(node_id, reason)
-
-    def _suspend_node(self, node_id: str, reason: str) -> None:
-        logger.warning("server_suspended server=%s reason=%r", node_id, reason)
-        seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
-        self._term.membership.suspend_node(node_id, seconds)
+            logger.warning("server_suspended server=%s reason=%r", node_id, reason)
+            seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
+            self._term.membership.suspend_node(node_id, seconds)
 
     def record_sent_bytes(self, sent_byte_counts: Sequence[int]) -> None:
         for server, count in zip(self._servers, sent_byte_counts, strict=True):
@@ -177,9 +162,12 @@ class ShardPool:
             raise
 
     def _is_live(self, node: NodeIdentity) -> bool:
-        member = self._term.membership.members[node.node_id]
-        is_live = member.identity is node and self._term.membership.is_live(member)
-        return is_live and node not in self._partitioned_servers
+        membership = self._term.membership
+        member = membership.members[node.node_id]
+        is_cut_off = (
+            node.node_id in membership.cut_off_ids and node.node_id not in self._required_ids
+        )
+        return member.identity is node and membership.is_live(member) and not is_cut_off
 
     def _select_servers(self) -> dict[str, NodeIdentity]:
         """Return servers that can hold the shards. A lasting lack of memory fails the job."""
@@ -190,12 +178,7 @@ class ShardPool:
         if not find_shard_shortage(self._problem, available.values()):
             return available
         # The job needs the memory of the suspended servers too.
-        live = {
-            member.identity.node_id: member.identity
-            for member in membership.list_members("server")
-            if membership.is_live(member)
-            and member.identity.node_id not in membership.drained_nodes
-        }
+        live = membership.list_live_nodes("server")
         if not (shortage := find_shard_shortage(self._problem, live.values())):
             return live
         self._shortage_time = shortage_time
@@ -212,7 +195,7 @@ class ShardPool:
         current: list[str | None] = [server.node_id for server in previous]
         server_ids = place_shards(current or [None] * self._shard_count, available, capacities)
         self._servers = [available[server_id] for server_id in server_ids]
-        self._partitioned_servers.difference_update(self._servers)
+        self._required_ids = set(server_ids).intersection(self._term.membership.cut_off_ids)
         self._moved_indices.update(
             index for index, server in enumerate(previous) if server is not self._servers[index]
         )
