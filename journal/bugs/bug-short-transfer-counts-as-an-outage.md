@@ -10,8 +10,10 @@
 
 **Test.** `test_short_transfer_does_not_count_as_an_outage`.
 
-**Limit.** A put that is reset within 6 s and then meets two connect timeouts looks like one that keeps failing slowly, so its first attempt still counts.
+**Remained.** A put that is reset within 6 s and then meets two connect timeouts looks like one that keeps failing slowly, so its first attempt still counts.
 With a reset after 5.5 s and the default timeout, the put fails after 10 s of outage, and the command exits with 4.
-`test_connect_timeouts_after_a_short_transfer_get_the_retry_timeout` is expected to fail. Durations cannot separate the two cases:
-`test_put_that_keeps_failing_slowly_ends_at_its_retry_timeout` requires that three failures of 5 s end the put. A fix needs each replica's kind of failure
-in the put's error, and was not attempted.
+Durations cannot separate the two cases:
+`test_put_that_keeps_failing_slowly_ends_at_its_retry_timeout` requires that three failures of 5 s end the put.
+
+**Second fix.** A failed connection raises `ConnectError`, and so does a put all of whose failures are such. Those attempts no longer count as slow
+transfers. `test_connect_timeouts_after_a_short_transfer_get_the_retry_timeout` now takes its timeouts from the TCP transport, with the same durations.

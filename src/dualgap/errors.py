@@ -80,6 +80,10 @@ class CallTimeoutError(UnavailableError):
     """A node neither answered nor refused a call, so it may be paused or cut off."""
 
 
+class ConnectError(UnavailableError):
+    """A connection was refused or timed out, so nothing was transferred on it."""
+
+
 class RetryTimeoutError(UnavailableError):
     """A client has retried for its retry_timeout, so no enclosing operation retries again."""
 

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from dualgap.errors import (
+    ConnectError,
     DiskFailureError,
     DiskFullError,
     ExpiredWriteSequenceError,
@@ -49,9 +50,12 @@ async def retry_unavailable(
             return await operation()
         except UnavailableError as error:
             attempt_seconds = get_loop_time() - start_time
+            min_seconds = min(SLOW_ATTEMPT_SECONDS, timeout / 2)
+            if isinstance(error, ConnectError):
+                min_seconds = MAX_CONNECT_SECONDS
             if isinstance(error, DiskFailureError):
                 slow_durations.clear()
-            elif attempt_seconds >= min(SLOW_ATTEMPT_SECONDS, timeout / 2):
+            elif attempt_seconds >= min_seconds:
                 slow_durations.append(attempt_seconds)
             deadline = min_deadline + _compute_exempt_seconds(slow_durations, timeout)
             if not is_retryable(error) or get_loop_time() >= min(deadline, max_deadline):

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from dualgap.errors import DiskFailureError, DiskFullError, UnavailableError
+from dualgap.errors import ConnectError, DiskFailureError, DiskFullError, UnavailableError
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.runtime.tasks import CompletionQueue
 from dualgap.storage.blob_messages import PutBlob
@@ -104,8 +104,10 @@ class QuorumWrite:
     def _create_error(self, errors: list[UnavailableError]) -> UnavailableError:
         disk_errors = [error for error in errors if isinstance(error, DiskFullError)]
         cause = (disk_errors or errors or ["too few servers"])[-1]
-        are_disks_failing = set(map(type, errors)) == {DiskFailureError}
-        error_type = DiskFailureError if are_disks_failing else UnavailableError
+        kinds = (
+            kind for kind in (DiskFailureError, ConnectError) if {*map(type, errors)} == {kind}
+        )
+        error_type: type[UnavailableError] = next(kinds, UnavailableError)
         return (DiskFullError if disk_errors else error_type)(
             f"blob {self._request.digest} was stored on {len(self._acknowledged)} of "
             f"{self._server_set.majority_count} required servers: {cause}"

@@ -8,6 +8,7 @@ from typing import cast
 
 from dualgap.errors import (
     CallTimeoutError,
+    ConnectError,
     DualgapError,
     InvalidInputError,
     UnavailableError,
@@ -75,7 +76,7 @@ class _OutgoingConnection(Connection):
             if tls and isinstance(error, ssl.SSLCertVerificationError):
                 tls.reload_client()  # A renewal of the credentials replaces the authority.
             cause = str(error) or type(error).__name__
-            self.fail_calls(UnavailableError(f"cannot connect to {self._address}: {cause}"))
+            self.fail_calls(ConnectError(f"cannot connect to {self._address}: {cause}"))
 
     def send_ping(self) -> None:
         """Send a frame without effect: the cancellation of a call that was never made."""

@@ -15,7 +15,6 @@ from dualgap.storage.blob_messages import MAX_REPLY_SIZE, FindBlobs, PutBlob
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.transport.tcp import TcpNetwork
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.storage.fakes import use_virtual_time
 
 SERVER_SET = ServerSet((ServerInfo("server-0", "host:0", ""),), 1)
@@ -154,19 +153,23 @@ async def test_short_transfer_does_not_count_as_an_outage(outage_seconds, outage
     assert await retry_unavailable(send_put, 15, 120) == "digest"
 
 
-@mark_known_issue("short-transfer-counts-as-an-outage")
 @use_virtual_time
-async def test_connect_timeouts_after_a_short_transfer_get_the_retry_timeout():
+async def test_connect_timeouts_after_a_short_transfer_get_the_retry_timeout(monkeypatch):
     """The put is reset after 5.5 s, and the outage lasts for two connect timeouts of 5 s."""
-    delays = iter([5.5, 5.0, 5.0])
+    network, addresses = TcpNetwork(None), []
 
-    async def send_put():
-        if delay := next(delays, None):
-            await asyncio.sleep(delay)
-            raise UnavailableError("stored on 0 of 1 required servers")
-        return "digest"
+    async def drop_packets(*_):
+        await asyncio.Event().wait()
 
-    try:
-        assert await retry_unavailable(send_put, 15, 120) == "digest"
-    except UnavailableError as error:
-        raise KnownIssueError from error
+    async def call_server(address, request, timeout):
+        addresses.extend([address] * isinstance(request, PutBlob))
+        if len(addresses) == 1:
+            await asyncio.sleep(5.5)
+            raise UnavailableError("the connection was reset")
+        return await network.call(address, request, timeout) if len(addresses) <= 3 else "server-0"
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "create_connection", drop_packets)
+    blobs = BlobClient(mock.Mock(call=call_server))
+    blobs.server_set = ServerSet((ServerInfo("server-0", "127.0.0.1:1", ""),), 1)
+    digest = await retry_unavailable(lambda: blobs.put_blob(b"content", 0, 120), 15, 120)
+    assert digest == compute_digest(b"content") and len(addresses) == 4
