@@ -89,7 +89,7 @@ def test_failed_gcs_listing_is_not_a_missing_prefix(server, status, error):
         create_listing(directory, ("day",))
     server.listing_status = 200
     listing = create_listing(directory, ("day", "absent"))
-    assert ([file.name for file in listing.files], listing.missing_paths) == (
+    assert ([file.resolved for file in listing.files], listing.empty_paths) == (
         ["day/part"],
         ("absent",),
     )
