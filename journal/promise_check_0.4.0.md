@@ -75,6 +75,7 @@ Two tests changed their outcome only because other message timings shifted their
 - `test_cut_between_two_zones_delays_only_the_first_round` passed although its bug remained. It timed only the job's recent rounds, and not the wait at either end, so it also missed the bug
   in 2 of 8 seeds of 5937996. It now times all rounds of 80 s. `test_promises_hold[61]` passed.
 - In seed 26 of `test_certificate_does_not_wait_for_a_straggler`, the evaluation closed without the straggler's report, and the test judged its preceding pass instead.
-  No other of 198 seeds did that, and none of 198 with 5937996. The test now rejects any awaited straggler, and accepts one omitted one.
+  No other of 198 seeds did that, and none of 198 with 5937996. Two durations near their maximum can outlast the attempt. A version of the test that accepted one omitted straggler (3308cc8) was less
+  strict, and was undone: the test names the outcome of each seed, and requires an interruption in all 48. Later changes moved the simulator's draws, so it passes, but the cause remains in the rule that closes an attempt.
 
 Of 33 earlier reproductions, 30 pass. One is a `declare-lost` after a rollback, outside the fault model. Two are rolling upgrades, which no longer exist, and pass if all nodes stop together.

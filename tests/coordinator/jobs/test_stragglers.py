@@ -153,8 +153,7 @@ def test_certificate_does_not_wait_for_a_straggler(monkeypatch):
     draw_seconds = ProcessLoop._draw_blocking_seconds
     monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_at_least_lower_quartile)
     outcomes = [run_straggler_evaluation(60, seed) for seed in range(48)]
-    # Two durations near their maximum can outlast the attempt, in about one of 350 seeds.
-    assert "awaited" not in outcomes and outcomes.count("omitted") <= 1
+    assert outcomes == ["interrupted"] * 48
 
 
 @pytest.mark.xfail(
@@ -164,7 +163,7 @@ def test_certificate_does_not_wait_for_a_straggler(monkeypatch):
 )
 def test_certificate_never_waits_for_a_moderate_straggler():
     for seed in range(50):
-        if run_straggler_evaluation(25, seed) == "awaited":
+        if run_straggler_evaluation(25, seed) != "interrupted":
             raise KnownDelayError(f"the evaluation waited for the straggler with {seed=}")
 
 
