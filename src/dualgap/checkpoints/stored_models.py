@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from bisect import bisect
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Mapping, Sequence
 from functools import partial
@@ -18,13 +19,20 @@ from dualgap.errors import (
 )
 from dualgap.migrations.solver_state.versions import derive_weights
 from dualgap.model.linear_model import Certificate, Model, ModelMetadata
-from dualgap.model.sparse_weights import KeyOrderError, SparseWeights, WeightBuilder, WeightPart
+from dualgap.model.sparse_weights import (
+    Integers,
+    KeyOrderError,
+    SparseWeights,
+    WeightBuilder,
+    WeightPart,
+)
+from dualgap.model.weight_codes import Floats
 from dualgap.protocol.records import Version
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.runtime.tasks import TaskSet
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Buffer, Digest
-from dualgap.storage.weights import WeightIndex, decode_weight_part
+from dualgap.storage.weights import WeightIndex, decode_weight_part, iterate_weight_part
 
 READ_TIMEOUT = 120.0
 CONCURRENT_PART_COUNT = 8
@@ -158,29 +166,44 @@ async def _add_parts(
     read_part: Callable[[Digest], Awaitable[Buffer]],
     reserve_memory: Callable[[int], None],
 ) -> None:
-    def convert_part(part_index: int, content: Buffer) -> WeightPart:
-        features, values = decode_weight_part(content)
-        if extras := sorted(pair for pair in extra_weights if pair[0] % len(parts) == part_index):
-            extra_features, extra_values = map(np.array, zip(*extras, strict=True))
-            is_kept = ~np.isin(features, extra_features, kind="sort")
-            is_nonzero = extra_values.view(np.uint64) != 0
-            features, extra_features = features[is_kept], extra_features[is_nonzero]
-            indices = features.searchsorted(extra_features)
-            features = np.insert(features, indices, extra_features)
-            values = np.insert(values[is_kept], indices, extra_values[is_nonzero])
-        return builder.encode_part(features, values)
+    def convert_part(part_index: int, content: Buffer) -> list[WeightPart]:
+        extras = sorted(pair for pair in extra_weights if pair[0] % len(parts) == part_index)
+        batches = []
+        for features, values in iterate_weight_part(content):
+            count = bisect(extras, (features[-1], math.inf)) if len(features) else len(extras)
+            batch = _override_weights(features, values, extras[:count])
+            batches.append(builder.encode_part(*batch))
+            del extras[:count]
+        return batches
 
-    async def load_part(part_index: int) -> WeightPart:
+    def add_batches(batches: list[WeightPart]) -> None:
+        for batch in batches:
+            builder.add_part(batch)
+
+    async def load_part(part_index: int) -> list[WeightPart]:
         return await run_blocking(convert_part, part_index, await read_part(parts[part_index]))
 
     with TaskSet() as tasks:
-        pending = deque[asyncio.Task[WeightPart]]()
+        pending = deque[asyncio.Task[list[WeightPart]]]()
         for part_index in range(len(parts)):
             stop = min(part_index + CONCURRENT_PART_COUNT, len(parts))
             for next_index in range(part_index + len(pending), stop):
                 pending.append(tasks.start_task(load_part(next_index)))
-            await run_blocking(builder.add_part, await pending.popleft())
+            await run_blocking(add_batches, await pending.popleft())
             reserve_memory(builder.byte_count)
+
+
+def _override_weights(
+    features: Integers, values: Floats, pairs: Sequence[tuple[int, float]]
+) -> tuple[Integers, Floats]:
+    """features and pairs ascend, and so does the result."""
+    if not pairs:
+        return features, values
+    all_features = np.concatenate([[feature for feature, _ in pairs], features])
+    features, indices = np.unique(all_features, return_index=True)
+    values = np.concatenate([[weight for _, weight in pairs], values])[indices]
+    is_nonzero = values.view(np.uint64) != 0
+    return features[is_nonzero], values[is_nonzero]
 
 
 async def _read_part(blobs: BlobClient, derived: Mapping[Digest, bytes], digest: Digest) -> Buffer:

@@ -8,6 +8,7 @@ for 32 words. Both are uint64: a bitmap in the lower half, and in the upper half
 the number of bits in all previous bitmaps. Readers import this module without Numba.
 """
 
+import functools
 import math
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
@@ -32,6 +33,8 @@ MAX_SEGMENT_COUNT = 2**19
 BATCH_SIZE = 2**20
 # A model with at most this many features also has a dense array, which Python indexes faster.
 MAX_DENSE_FEATURE_COUNT = 2**22
+# Most cells of real rows are frequent features, and a cache hit is several times faster.
+CACHED_WEIGHT_COUNT = 2**16
 # An escape code counts the exceptions since the start of its block of 2^9 codes.
 _BLOCK_BITS = 9
 
@@ -94,6 +97,7 @@ class SparseWeights:
         masks = [(2 << bit) - 1 for bit in range(32)]
         bits = [1 << bit for bit in range(32)]
 
+        @functools.lru_cache(CACHED_WEIGHT_COUNT)
         def get_weight(feature: int) -> Any:
             key = feature % segment_count * segment_length + feature // segment_count
             word, bit = directory[key >> 10], key >> 5 & 31
@@ -201,7 +205,7 @@ class WeightBuilder:
         """Any thread may call this."""
         if len(features) and not 0 <= features.min() <= features.max() < self._feature_count:
             raise ValueError(f"an index is not below feature_count={self._feature_count}")
-        keys = features.astype(np.uint32)
+        keys = features.astype(np.uint32, copy=False)
         positions = keys // self._segment_count
         keys = (keys - positions * self._segment_count) * self._segment_length + positions
         if (keys[1:] <= keys[:-1]).any():

@@ -26,5 +26,6 @@ def encode_values(values: Floats) -> tuple[Codes, Floats]:
     magnitudes = (upper & 2**20 - 1) - _EXPONENT_OFFSET
     codes = (magnitudes | upper >> 20 << 15).astype(np.uint16)
     is_exception = (magnitudes >= ESCAPE_CODE - 2**15) | (bits << 64 - _OMITTED_BITS != 0)
-    codes[is_exception] = ESCAPE_CODE
-    return codes, values[is_exception]
+    indices = np.flatnonzero(is_exception)
+    codes[indices] = ESCAPE_CODE
+    return codes, values[indices]

@@ -4,6 +4,7 @@ Version.weights is the digest of a WeightIndex, which lists the digests of its p
 them verifies the whole model. Readers import this module, so it must not import Numba.
 """
 
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
@@ -11,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.model.objective import Objective
-from dualgap.rows.byte_planes import decode_planes, encode_planes
+from dualgap.rows.byte_planes import decompress_bytes, encode_planes, merge_planes
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.records import decode_record, encode_record
@@ -19,6 +20,8 @@ from dualgap.storage.records import decode_record, encode_record
 # Follows the format version and the field count in both records. No other blob has it there.
 _TAG_OFFSET, _ENCODED_TAG = 2, b"\xa4type\xa7weights"
 HEADER_SIZE = _TAG_OFFSET + len(_ENCODED_TAG)
+# Larger batches cause page faults, and smaller ones make the threads wait for the GIL.
+BATCH_SIZE = 2**18
 
 
 class WeightIndex(msgspec.Struct, frozen=True, tag="weights"):
@@ -61,6 +64,24 @@ def encode_weight_part(features: NDArray[np.integer[Any]], values: NDArray[np.fl
 
 def decode_weight_part(content: Buffer) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
     """Return the features and the values that encode_weight_part kept."""
+    features, values = zip(*iterate_weight_part(content), strict=True)
+    return np.concatenate(features, dtype=np.int64), np.concatenate(values)
+
+
+def iterate_weight_part(
+    content: Buffer,
+) -> Iterator[tuple[NDArray[np.uint32], NDArray[np.float64]]]:
+    """Like decode_weight_part, in batches. The last one is empty."""
     part = decode_record(content, _WeightPart)
-    features = decode_planes(part.differences, "<u4").astype(np.int64)
-    return features.cumsum(out=features), decode_planes(part.values, "<f8")
+    differences, values = (
+        decompress_bytes(array[1:]).reshape(array[0].bit_count(), -1)
+        for array in (part.differences, part.values)
+    )
+    previous = 0
+    for start in range(0, values.shape[1] + BATCH_SIZE, BATCH_SIZE):
+        batch = np.s_[:, start : start + BATCH_SIZE]
+        features = merge_planes(differences[batch], "<u4", part.differences[0])
+        features[:1] += previous
+        features.cumsum(dtype=np.uint32, out=features)
+        previous = int(features[-1:].sum())
+        yield features, merge_planes(values[batch], "<f8", part.values[0])
