@@ -116,6 +116,41 @@ def test_remote_files_are_the_same_partitions_as_local_ones(run_on_cluster, name
         assert local_fields["row_count"] == fields["added_row_count"]
 
 
+def test_export_writes_to_a_uri(bucket, run_on_cluster):
+    run_on_cluster("import ads/libsvm --dataset exported")
+    run_on_cluster("train --dataset exported --model exported")
+    names = [f"model.{suffix}" for suffix in ("npz", "parquet", "sparse")]
+    for name in names:
+        run_on_cluster(f"export --model exported --output s3://logs/models/{name}")
+        run_on_cluster(f"export --model exported --output exported-{name}")
+        content = bucket.client.get_object(Bucket="logs", Key=f"models/{name}")["Body"].read()
+        assert content == (bucket.directory / f"exported-{name}").read_bytes()
+    listing = bucket.client.list_objects_v2(Bucket="logs", Prefix="models/")["Contents"]
+    assert [item["Key"] for item in listing if item["Size"]] == [f"models/{name}" for name in names]
+    message = run_on_cluster("export --model exported --output s3://absent/model.sparse", 2)
+    assert "s3://absent/model.sparse: cannot write" in message
+    assert "endpoint_override" not in message
+
+
+INTERRUPTED_PROGRAM = """
+import sys
+from dualgap.files.locations import parse_location
+
+with parse_location(sys.argv[1]).open_output() as stream:
+    stream.write(b"partial")
+    sys.exit(7)
+"""
+
+
+def test_interrupted_output_keeps_the_previous_object(bucket):
+    bucket.put_objects({"interrupted/model": b"previous"})
+    uri = f"s3://logs/ads/interrupted/model{bucket.query}"
+    command = sys.executable, "-c", INTERRUPTED_PROGRAM, uri
+    assert subprocess.run(command, env=bucket.environment).returncode == 7
+    listing = bucket.client.list_objects_v2(Bucket="logs", Prefix="ads/interrupted/")["Contents"]
+    assert [item["Size"] for item in listing if item["Size"]] == [len(b"previous")]
+
+
 def test_remote_files_train_and_score(bucket):
     bucket.run_command("train s3://logs/ads/table --features 999 --workers 1")
     for command in ("predict", "evaluate"):

@@ -46,7 +46,9 @@ def shape(request, monkeypatch):
 
 
 @pytest.mark.parametrize("max_dense_count", [0, 2**22])
-@pytest.mark.parametrize(("density", "exception_share"), [(0, 0), (0.01, 0.5), (1, 0.01), (1, 1)])
+@pytest.mark.parametrize(
+    ("density", "exception_share"), [(0, 0), (0.01, 0.5), (0.2, 0.5), (1, 0.01), (1, 1)]
+)
 def test_every_form_has_the_same_bits(
     shape, density, exception_share, max_dense_count, monkeypatch, tmp_path
 ):

@@ -1,7 +1,6 @@
-"""Write a model version to a file, atomically."""
+"""Write a model version to a file or a URI, atomically."""
 
 import argparse
-from pathlib import Path
 
 from dualgap.cli.client_options import add_client_arguments, add_version_arguments, create_client
 from dualgap.cli.version import print_version
@@ -12,8 +11,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--output",
         required=True,
-        type=Path,
-        metavar="FILE",
+        metavar="FILE|URI",
         help="a .sparse or .parquet file of the nonzero weights, or a .npz file of all weights",
     )
     add_client_arguments(parser)

@@ -333,13 +333,14 @@ class Client:
         return self._run_coroutine(read_trained_partitions(self._connection, version))
 
     def export_model(self, model: str, path: AnyPath, version: int | str = "certified") -> Version:
-        """Atomically write the format that the suffix of path names: .npz, .sparse or .parquet."""
-        validate_model_suffix(Path(path))
+        """Atomically write a file or a URI whose suffix is .npz, .sparse or .parquet."""
         with delay_forks():
+            from dualgap.files.locations import parse_location
             from dualgap.model.model_file import save_model
 
+        validate_model_suffix(Path(parse_location(path).name))
         exported, downloaded = self._download_version(model, version)
-        save_model(Path(path), downloaded)
+        save_model(path, downloaded)
         return exported
 
     def audit_version(

@@ -1,11 +1,13 @@
 """Locations of input: local paths, and URIs of the file systems of pyarrow.fs, such as s3://."""
 
+import contextlib
 import errno
 import functools
 import io
 import os
 import posixpath
 import re
+import secrets
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path, PurePosixPath
@@ -15,6 +17,7 @@ from urllib.parse import quote, unquote, urlsplit
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.files.remote_file import TRANSCODING_MESSAGE, RemoteFile
 from dualgap.runtime.caching import cache_property
+from dualgap.runtime.fork_locks import delay_forks
 
 Item = TypeVar("Item")
 
@@ -136,6 +139,26 @@ class RemotePath:
             file_system.open_input_stream(path, compression=None).close()  # Raises the error.
             raise UnavailableError(f"{self}: cannot read: the download failed temporarily")
         return file
+
+    @contextlib.contextmanager
+    def open_output(self) -> Iterator[Any]:
+        """Yield a stream whose content replaces this object on success.
+
+        pyarrow cannot abort an upload, so a failed one must have another name.
+        """
+        try:
+            with delay_forks():
+                file_system, path = self._locate()
+            temporary_path = f"{posixpath.dirname(path)}/.dualgap-{secrets.token_hex(8)}.tmp"
+            try:
+                with file_system.open_output_stream(temporary_path, compression=None) as stream:
+                    yield stream
+                file_system.copy_file(temporary_path, path)
+            finally:
+                with contextlib.suppress(OSError):
+                    file_system.delete_file(temporary_path)
+        except OSError as error:
+            raise InvalidInputError(f"{self}: cannot write: {error}") from error
 
     def _is_transcoded(self, native_file: Any) -> bool:
         is_gcs = self._locate()[0].type_name == "gcs"

@@ -9,6 +9,7 @@ from typing import BinaryIO, NamedTuple
 import numpy as np
 
 from dualgap.errors import FormatVersionError, InvalidInputError
+from dualgap.files.locations import AnyLocation, parse_location
 from dualgap.model import dense_file, parquet_file, sparse_file
 from dualgap.model.linear_model import Model
 from dualgap.model.sparse_weights import SparseWeights
@@ -43,10 +44,11 @@ def write_model(stream: BinaryIO, model: Model, suffix: str) -> None:
             stream.write(chunk)
 
 
-def save_model(path: Path | str, model: Model) -> None:
-    """Write model atomically, in the format that the suffix of path names."""
-    with open_output(Path(path)) as stream:
-        write_model(stream, model, Path(path).suffix)
+def save_model(path: AnyLocation, model: Model) -> None:
+    """Write model atomically to a file or a URI, in the format that its suffix names."""
+    location = parse_location(path)
+    with open_output(location) if isinstance(location, Path) else location.open_output() as stream:
+        write_model(stream, model, Path(location.name).suffix)
 
 
 def decode_model(buffer: bytes | memoryview) -> Model:

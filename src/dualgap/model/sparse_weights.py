@@ -114,9 +114,10 @@ class SparseWeights:
 
     def iterate_batches(self) -> Iterator[tuple[Integers, Floats]]:
         """Yield all features with nonzero weights in ascending order, and those weights."""
-        if self._dense is not None:
+        # Listing and sorting a weight takes several times as long as looking up a feature.
+        if self._dense is not None or 4 * self.nonzero_count > self.feature_count:
             for start in range(0, self.feature_count, BATCH_SIZE):
-                values = self._dense[start : start + BATCH_SIZE]
+                values = self.take(np.arange(start, min(start + BATCH_SIZE, self.feature_count)))
                 indices = np.flatnonzero(values.view(np.uint64) != 0)
                 yield start + indices, values[indices]
             return

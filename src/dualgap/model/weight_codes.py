@@ -23,8 +23,9 @@ def encode_values(values: Floats) -> tuple[Codes, Floats]:
     """Return the codes and the exceptions."""
     bits = values.view(np.uint64)
     upper = (bits >> _OMITTED_BITS).astype(np.uint32)
-    magnitudes = (upper & 2**20 - 1) - _EXPONENT_OFFSET
-    codes = (magnitudes | upper >> 20 << 15).astype(np.uint16)
+    magnitudes = upper & 2**20 - 1
+    magnitudes -= _EXPONENT_OFFSET
+    codes = magnitudes.astype(np.uint16) | np.signbit(values) * np.uint16(2**15)
     is_exception = (magnitudes >= ESCAPE_CODE - 2**15) | (bits << 64 - _OMITTED_BITS != 0)
     indices = np.flatnonzero(is_exception)
     codes[indices] = ESCAPE_CODE

@@ -82,6 +82,6 @@ def iterate_weight_part(
         batch = np.s_[:, start : start + BATCH_SIZE]
         features = merge_planes(differences[batch], "<u4", part.differences[0])
         features[:1] += previous
-        features.cumsum(dtype=np.uint32, out=features)
+        features = features.cumsum(dtype=np.uint32)  # In place, it would hold the GIL.
         previous = int(features[-1:].sum())
         yield features, merge_planes(values[batch], "<f8", part.values[0])
