@@ -67,6 +67,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [files-of-other-tools.md](files-of-other-tools.md) | Side files, and gaps of pyarrow's S3 client | Current |
 | [repeated-walks.md](repeated-walks.md) | Listing directories while files move | Current |
 | [import-decision.md](import-decision.md) | What an import adds, deletes and refuses | Current |
+| [feature-sketch.md](feature-sketch.md) | Shards and admission from distinct features; the default modulus | Current |
 | [row-identity.md](row-identity.md) | Equal files, prefixes and shared runs of rows | Current |
 | [import-trial.md](import-trial.md) | The rules of an import in hourly pipelines | Current |
 | [import-tests.md](import-tests.md) | The model test of imports, and the tests that it replaces | Current |

@@ -254,7 +254,7 @@ def test_import_inherits_no_specification_from_a_deleted_dataset(
     shared_client.import_files(unique_name, tmp_path / "a.csv", ReadOptions(feature_count=64))
     with run_before(api.AddPartitions, lambda: shared_client.delete_dataset(unique_name)):
         shared_client.import_files(unique_name, tmp_path / "b.csv")
-    assert shared_client.get_dataset(unique_name).specification.hashing.modulus == 2**20
+    assert shared_client.get_dataset(unique_name).specification.hashing.modulus == 2**24
 
 
 def test_conflict_does_not_write_a_matrix_again(shared_client, unique_name):

@@ -56,7 +56,7 @@ def compute_key(*parts):
     return key
 
 
-def hash_key(key, modulus=2**20):
+def hash_key(key, modulus=2**24):
     """Return the index of a numeric column NAME, or of a category NAME=TEXT."""
     return compute_key(*key.split("=", 1)) % modulus
 

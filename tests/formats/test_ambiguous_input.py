@@ -31,7 +31,7 @@ def path(tmp_path):
 def create_trained_model(path, content, keys, **options):
     """Return a model in which only keys have weights."""
     specification = describe_source(write_file(path, content), ReadOptions(**options)).specification
-    weights = np.zeros(2**20)
+    weights = np.zeros(specification.hashing.modulus)
     find_index = hash_key if specification.hashing.version > 3 else hash_legacy_key
     weights[list(map(find_index, keys))] = 1
     return create_model(weights, "squared", specification)

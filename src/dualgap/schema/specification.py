@@ -16,7 +16,8 @@ ColumnTypes = tuple[tuple[str, str], ...]
 
 DEFAULT_HASHING_VERSION: HashingVersion = 4
 FIRST_TYPED_VERSION = 4  # From this hashing version on, columns have types.
-DEFAULT_HASH_MODULUS = 2**20
+# An earlier hashing version is selected to match stored data, so it keeps its release's default.
+DEFAULT_HASH_MODULUS, UNTYPED_HASH_MODULUS = 2**24, 2**20
 DEFAULT_LABEL_COLUMN = "label"
 DEFAULT_VECTOR_COLUMN = "features"
 
@@ -303,6 +304,8 @@ def require_same_specification(
 def _describe_remedy(actual: ColumnHashing, expected: ColumnHashing) -> str:
     if actual.version != expected.version:
         option = f"--hashing-version {expected.version}"
+    elif actual.modulus != expected.modulus:
+        option = f"--features {expected.modulus}"
     elif {*actual.categorical_columns} & {*expected.numeric_columns}:
         option = f"--numeric-columns {','.join(expected.numeric_columns)}"
     elif names := {*actual.numeric_columns} & {*expected.categorical_columns}:

@@ -8,6 +8,7 @@ import scipy.sparse
 from xxhash import xxh64_intdigest
 
 from dualgap import ReadOptions
+from dualgap.errors import ConflictError
 from dualgap.rows import summary
 from dualgap.rows.feature_sketch import sketch_features
 
@@ -54,3 +55,18 @@ def test_wrong_estimate_changes_no_result(shared_client, unique_name, monkeypatc
     assert shared_client.get_dataset(unique_name).partitions[0].summary.feature_sketch == sketch
     assert version.dual <= expected.primal and expected.dual <= version.primal
     assert shared_client.audit_version(unique_name).is_match
+
+
+def test_default_modulus_applies_only_to_new_datasets_of_hashing_version_4(
+    shared_client, unique_name, tmp_path
+):
+    def import_file(name, user, **options):
+        (path := tmp_path / f"{user}.csv").write_text(f"label,user\n0,{user}\n1,other\n")
+        shared_client.import_files(unique_name + name, path, ReadOptions(**options))
+        return shared_client.get_dataset(unique_name + name).specification.hashing.modulus
+
+    assert import_file("-new", "a") == 2**24
+    assert import_file("-earlier", "a", hashing_version=3) == 2**20
+    assert import_file("-stated", "b", feature_count=2**20) == import_file("-stated", "c") == 2**20
+    with pytest.raises(ConflictError, match="with --features 1048576"):
+        shared_client.train_model(unique_name, [f"{unique_name}-stated", f"{unique_name}-new"])

@@ -22,6 +22,7 @@ from dualgap.schema.specification import (
     DEFAULT_HASH_MODULUS,
     DEFAULT_LABEL_COLUMN,
     FIRST_TYPED_VERSION,
+    UNTYPED_HASH_MODULUS,
     ColumnHashing,
     FeatureSpecification,
     ReadOptions,
@@ -371,8 +372,10 @@ def _infer_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
         label_column = schema.find_column(DEFAULT_LABEL_COLUMN, "the label (set --label-column)")
     else:
         label_column = schema.names[0]
+    has_types = request.hashing_version >= FIRST_TYPED_VERSION
+    modulus = DEFAULT_HASH_MODULUS if has_types else UNTYPED_HASH_MODULUS
     base = stored or ColumnHashing(
-        "murmur3_x86_32", 0, DEFAULT_HASH_MODULUS, label_column, None, (), (), "identity"
+        "murmur3_x86_32", 0, modulus, label_column, None, (), (), "identity"
     )
     ignored = {*list_crossed_columns(base), *request.stored_roles.ignored_columns}
     if stored or request.hashing_version == 1:
