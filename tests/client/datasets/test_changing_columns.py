@@ -228,3 +228,27 @@ def test_struct_of_the_null_type_gains_its_fields(
         hashing = client.get_dataset(dataset).specification.hashing
         assert hashing.numeric_columns == ("device.size",)
         assert hashing.categorical_columns == ("device.os", "user")
+
+
+def test_workers_compare_a_file_after_a_directory_has_become_a_feature(
+    shared_client, shared_import_directory, unique_name
+):
+    """A used Hive directory is part of a file's content digest, so every file appears to be new."""
+
+    def import_hours(row_counts, options):
+        for hour, row_count in enumerate(row_counts):
+            directory = shared_import_directory / unique_name / f"hour={hour}"
+            directory.mkdir(parents=True, exist_ok=True)
+            pq.write_table(create_hour(hour, 900)[:row_count], directory / "part.parquet")
+        return shared_client.import_files(
+            unique_name, unique_name, options, on_workers=True, replace=True
+        )
+
+    first = import_hours([600, 600], FIRST)
+    for _ in range(2):
+        result = import_hours(
+            [600, 900, 600], ReadOptions(feature_columns=("user", "price", "hour"))
+        )
+        assert count_rows(result) == [600, 900, 600]
+        assert result.partitions[0].identity == first.partitions[0].identity
+    assert not result.added
