@@ -1,7 +1,7 @@
 """Estimates how many distinct features any set of partitions has, from about 400 bytes of each.
 
 A sketch is a HyperLogLog: one byte per register, compressed with zlib. Partitions store it, so no
-constant may change. Its standard error is 3.3%, so no capacity or bound may depend on an estimate.
+constant may change. Its standard error is 3.3%, so no result may depend on an estimate.
 """
 
 import math

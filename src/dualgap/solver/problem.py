@@ -116,7 +116,7 @@ class Problem(msgspec.Struct, frozen=True):
 
     @property
     def column_count(self) -> int:
-        """An estimate, on which no capacity or bound may depend."""
+        """An estimate, on which no result may depend."""
         return self.sketched_column_count or min(self.feature_count, self.nonzero_count)
 
     @property

@@ -79,7 +79,7 @@ class RowAuditor:
         )
         self._matrix = LocalMatrix(problem.dense_features, threads)
         # Pages that no feature reaches take no memory, and growing the array would copy it.
-        capacity = min(problem.feature_count, problem.nonzero_count)
+        capacity = min(problem.feature_count, 2 * problem.column_count)
         self._sums = SparseSums(
             extend_array(np.zeros((0, 1 + BINARY_LIMB_COUNT), np.int64), capacity),
             np.zeros((0, VALUED_LIMB_COUNT), np.int64),
