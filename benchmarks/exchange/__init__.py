@@ -1,1 +1,0 @@
-"""Prototypes of the formats between workers, shards and storage."""
