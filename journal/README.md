@@ -11,6 +11,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 |---|---|---|
 | [method.md](method.md) | One controller for real and generated data | Current |
 | [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current |
+| [exchange-formats.md](exchange-formats.md) | Shards, payloads, duals and certificates around the new row engine, with work packages | Decided, not yet built |
+| [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |
 | [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Current |
 | [negative-sampling.md](negative-sampling.md) | Calibration with negative sampling | Current |
 | [unreachable-gaps.md](unreachable-gaps.md) | Gaps that cannot be certified | Current |
