@@ -24,7 +24,7 @@ from dualgap.migrations.weight_migration import migrate_weights
 from dualgap.node.duplicate_nodes import require_stopped_process
 from dualgap.node.leader_link import WORKER_DISCOVERY_SECONDS
 from dualgap.protocol import api
-from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.concurrency import gather_results, get_loop_time, map_concurrently
 from dualgap.scheduling.throughput import SLOW_SHARE
 from dualgap.storage.maintenance import MaintenanceReport
 from dualgap.transport.calls import Access, Request
@@ -47,6 +47,8 @@ LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
+# The TLS handshakes of all announcements at once would delay the renewal of the lease.
+MAX_ANNOUNCEMENT_COUNT, ANNOUNCEMENT_TIMEOUT = 64, 1.0
 # A deletion also removes the lost job records that a scan reports within this time.
 LOST_RECORD_REMOVAL_SECONDS = 60.0
 
@@ -156,11 +158,12 @@ class Leader:
         async def notify_node(address: str) -> None:
             with contextlib.suppress(DualgapError):
                 request = AnnounceLeader(context.address)
-                await context.network.call(address, request, WORKER_DISCOVERY_SECONDS)
+                await context.network.call(address, request, ANNOUNCEMENT_TIMEOUT)
 
         members = self._term.registry.list_known_nodes().values()
-        addresses = filter(None, (member.identity.address for member in members))
-        await gather_results(map(notify_node, addresses))
+        nodes = sorted((item.identity for item in members), key=lambda node: node.role == "worker")
+        addresses = filter(None, (node.address for node in nodes))
+        await map_concurrently(notify_node, addresses, MAX_ANNOUNCEMENT_COUNT)
 
     def _is_round_overdue(self) -> bool:
         runner = self._jobs.runner

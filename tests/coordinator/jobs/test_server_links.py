@@ -5,6 +5,7 @@ import itertools
 
 import pytest
 
+from dualgap.coordinator.jobs.server_links import select_cut_off_nodes
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.runtime.concurrency import get_loop_time
@@ -55,6 +56,23 @@ def test_slow_workers_in_the_first_round_suspend_no_server(monkeypatch, slow_mes
     simulation.cluster.bus.rules.append(delay_messages)
     simulation.run_scenario(lambda: run_job(simulation, "job", gap=0.01))
     assert "ListReachableNodes" in sent_names and not suspensions
+
+
+@pytest.mark.parametrize(
+    ("is_broken", "expected_ids"),
+    [
+        (lambda worker, server: (worker, server) == (7, 3), {"w7"}),
+        (lambda worker, server: server == 3 and worker < 20, {"s3"}),
+        (lambda worker, server: server == 3 or worker == 7, {"s3", "w7"}),
+        (lambda worker, server: {worker % 3, server % 3} == {1, 2}, {"s1", "s2", "s4", "s5"}),
+        (lambda worker, server: True, set()),
+    ],
+)
+def test_broken_links_remove_the_least_capacity(is_broken, expected_ids):
+    pairs = itertools.product(range(60), range(6))
+    links = {(f"w{worker}", f"s{server}") for worker, server in pairs if is_broken(worker, server)}
+    worker_ids, server_ids = {f"w{key}" for key in range(60)}, {f"s{key}" for key in range(6)}
+    assert select_cut_off_nodes(links, worker_ids, server_ids) == expected_ids
 
 
 def run_rounds_with_zone_cut(worker_count, seconds=45.0):

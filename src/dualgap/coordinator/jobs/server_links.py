@@ -38,13 +38,15 @@ def select_cut_off_nodes(
     selected = {key for key, count in peer_counts.items() if count >= peer_count}
     if 2 * len(selected) >= len(server_ids):
         selected.clear()
-    remaining = sorted(link for link in links if link[0] in worker_ids)
+    remaining = [link for link in links if link[0] in worker_ids]
     while remaining := [link for link in remaining if selected.isdisjoint(link)]:
         scores = Counter[str]()
         for worker_id, server_id in remaining:
             scores[server_id] += len(server_ids)
             scores[worker_id] += len(worker_ids)
-        selected.add(max(scores, key=lambda key: (scores[key], key in server_ids)))
+        ranks = {key: (score, key in server_ids) for key, score in scores.items()}
+        max_rank = max(ranks.values())
+        selected.update(key for key, rank in ranks.items() if rank == max_rank)
     return set() if selected >= set(worker_ids) or selected >= set(server_ids) else selected
 
 
