@@ -23,6 +23,9 @@ POLL_SECONDS = 0.5
 PROBE_TIMEOUT = 1.0
 SCAN_SECONDS = 3.0
 MAX_SCAN_SECONDS = 30.0
+# While blobs need repair, the interval grows by at most this fraction of that time, because a scan
+# may have been slow only through timeouts.
+REPAIR_BACKOFF_FRACTION = 0.25
 # Lets downloads of a just superseded version start, and imports renew a lease with a new leader.
 GRACE_SECONDS = 15.0
 
@@ -83,14 +86,22 @@ class GarbageCollector:
         return self._term.blobs.server_set, identities, *counters
 
     async def run(self) -> None:
+        clean_time = get_loop_time()
         while True:
             start_time, states = get_loop_time(), self._get_server_states()
+            is_clean = False
             try:
                 await self._scan_blobs()
+                is_clean = self.report is not None and not self.report.under_replicated_count
             except UnavailableError as error:
                 logger.warning("storage_scan_failed error=%r", str(error))
-            scan_seconds = get_loop_time() - start_time
-            next_time = get_loop_time() + min(MAX_SCAN_SECONDS, SCAN_SECONDS + 10 * scan_seconds)
+            now = get_loop_time()
+            delay = 10 * (now - start_time)
+            if is_clean:
+                clean_time = now
+            else:
+                delay = min(delay, REPAIR_BACKOFF_FRACTION * (now - clean_time))
+            next_time = now + min(MAX_SCAN_SECONDS, SCAN_SECONDS + delay)
             await asyncio.sleep(POLL_SECONDS)
             while get_loop_time() < next_time and states == self._get_server_states():
                 await asyncio.sleep(POLL_SECONDS)
