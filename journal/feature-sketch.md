@@ -13,7 +13,7 @@ has the exact sketch of its union. The leader adds it to the partitions of earli
 | Use | Rule |
 |---|---|
 | Shards, servers | The estimate for the job's rows. A warm start keeps a shard count between half and 8 times the best one, and otherwise recomputes its sums from its duals |
-| Workers | 80 bytes for each feature of every k-th partition, for k workers, and at least a k-th of all features. A worker's blocks come from all partitions, so this errs low. One worker measured 92 bytes, between 0.2M and 7.3M features |
+| Workers | 92 bytes for each feature of every k-th partition, for k workers, and at least a k-th of all features. A worker's blocks come from all partitions, so this errs low. One worker measured those bytes, between 0.2M and 7.3M features |
 | Precision of products | The estimate. The certificate accounts for whatever precision is chosen |
 | Rounding term of the certificate | Never the estimate: the shards count the columns that they sum. It used the nominal dimension, which at 2^30 ruled out gaps below about 1e-7 times the objective |
 | Collision rate | Distinct indices divided by the modulus. A key collides if other keys occupy its index, so no inversion is needed, which would be unstable near saturation |

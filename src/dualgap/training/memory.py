@@ -10,7 +10,7 @@ from dualgap.solver.problem import Problem
 
 # The leader plans with this fraction of a worker's memory.
 MAX_MEMORY_FRACTION = 0.8
-SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 80
+SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 92
 WORKER_BYTES_PER_ROW, WORKER_BYTES_PER_NONZERO, WORKER_BYTES_PER_DENSE_VALUE = 56, 4, 8
 _REMEDY = "add machines, or use fewer rows or distinct features"
 
