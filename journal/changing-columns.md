@@ -33,5 +33,4 @@ Importing the unchanged window again took 0.47 to 0.67 s in both cases. These ar
 
 ## Open
 
-- Datasets with different columns are compared only by the content of their files. A job on both counts a file and its grown version twice.
 - Comparing an older model with a holdout dataset that has gained a column needs the files.

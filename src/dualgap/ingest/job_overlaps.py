@@ -1,12 +1,14 @@
 """Checks that no rows would count twice in a job."""
 
 from collections.abc import Mapping, Sequence
+from itertools import combinations
 
 from dualgap.ingest.copies import find_copies
 from dualgap.protocol.api import TEMPORARY_DATASET_PREFIX
 from dualgap.protocol.duplicates import Overlap, find_overlap, remove_duplicates
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.runtime.concurrency import run_blocking
+from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
 
 
@@ -21,8 +23,9 @@ async def describe_overlap(blobs: BlobClient, datasets: Mapping[str, Dataset]) -
     distinct = await run_blocking(remove_duplicates, partitions)
     if overlap := await run_blocking(find_overlap, (), distinct):
         return _format_refusal(overlap, datasets)
-    if overlap := _find_repeated_file(distinct):
-        return _format_refusal(overlap, datasets)
+    is_optional = any(dataset.specification.has_optional_columns for dataset in datasets.values())
+    if is_optional and (message := await run_blocking(_describe_other_columns, distinct, datasets)):
+        return message
     specification = next(iter(datasets.values())).specification
     for shorter, longer in (await find_copies(blobs, specification, (), distinct)).prefixes.items():
         reason = "its rows are the first ones of {}, and would count twice"
@@ -40,14 +43,37 @@ def _find_partial_copy(partitions: Sequence[Partition]) -> Overlap | None:
     return None
 
 
-def _find_repeated_file(partitions: Sequence[Partition]) -> Overlap | None:
-    """Datasets with different --feature-columns have different rows for one file."""
-    first_partitions: dict[str, Partition] = {}
-    for part in partitions:
-        first = first_partitions.setdefault(part.identity.rpartition("-")[0] or part.identity, part)
-        if first is not part and not (part.is_appended or first.is_appended):
-            return Overlap(part, first, "{} is this file with other columns, and would count twice")
-    return None
+def _describe_other_columns(
+    partitions: Sequence[Partition], datasets: Mapping[str, Dataset]
+) -> str:
+    """Rows that were read with other columns are comparable only by an import, which has a file."""
+    unassigned = {part.identity for part in partitions if not part.is_appended}
+    groups: dict[tuple[str, FeatureSpecification], Partition] = {}
+    for name, dataset in datasets.items():
+        for part in dataset.partitions:
+            if part.identity in unassigned:
+                unassigned.remove(part.identity)
+                groups.setdefault((name, dataset.get_specification(part)), part)
+    features = [
+        (name, part, specification.hashing.list_features())
+        for (name, specification), part in groups.items()
+        if specification.hashing
+    ]
+    # The remedy names a stored dataset, preferably the one with the fewest features.
+    features.sort(key=lambda item: (_is_temporary(item[0]), len(item[2])))
+    for (name, part, own), (other_name, other, others) in combinations(features, 2):
+        if name != other_name and own != others:
+            return (
+                f"{part.name}: its features and those of {other.name!r} differ in "
+                f"{'; '.join(map(','.join, sorted(own ^ others)))}, so rows that they share would "
+                "count twice undetected; import the files into one dataset, or if they share no "
+                f"rows, run `dualgap dataset accept-overlap {name}`"
+            )
+    return ""
+
+
+def _is_temporary(name: str) -> bool:
+    return name.startswith(f"{TEMPORARY_DATASET_PREFIX}.")
 
 
 def _format_refusal(overlap: Overlap, datasets: Mapping[str, Dataset]) -> str:
@@ -55,7 +81,7 @@ def _format_refusal(overlap: Overlap, datasets: Mapping[str, Dataset]) -> str:
     for part in overlap.partition, overlap.other:
         name = next(name for name, dataset in datasets.items() if part in dataset.partitions)
         rows, partitions = f"{part.summary.row_count} rows", datasets[name].partitions
-        if name.startswith(f"{TEMPORARY_DATASET_PREFIX}."):
+        if _is_temporary(name):
             remedies.append(f"omit the file {part.name} ({rows})")
             continue
         arguments = f"{name} --partition {part.identity}"

@@ -26,8 +26,7 @@ def validate_dataset(
     require_same_specification(
         dataset.specification, specification, f"dataset {name!r}", "the model"
     )
-    earlier, current = dataset.earlier_specifications, dataset.specification
-    stored = {earlier.get(part.options_digest, current) for part in dataset.partitions}
+    stored = set(map(dataset.get_specification, dataset.partitions))
     features = {names for item in stored for names in item.list_typed_features()}
     if unknown := sorted(features - specification.list_typed_features()):
         raise ConflictError(

@@ -112,6 +112,10 @@ class Dataset(msgspec.Struct, frozen=True):
     used_selectors: dict[str, tuple[str, ...]] = {}
     earlier_specifications: dict[str, FeatureSpecification] = {}
 
+    def get_specification(self, partition: Partition) -> FeatureSpecification:
+        """Return one with the columns and crosses that partition was read with."""
+        return self.earlier_specifications.get(partition.options_digest, self.specification)
+
     def extend_specification(self, merged: FeatureSpecification) -> "Dataset":
         """merged is the result of merge_specifications for an import."""
         earlier, old, new = self.earlier_specifications, self.specification.hashing, merged.hashing

@@ -160,12 +160,36 @@ def test_lost_partition_is_restored_with_its_own_columns(
     assert restored.row_identity == stored.row_identity
 
 
-def test_job_refuses_one_file_with_two_sets_of_columns(shared_client, unique_name, write_table):
-    path = write_table("0", create_hour(0))
-    shared_client.import_files(unique_name, path, FIRST)
-    with pytest.raises(InvalidInputError, match="with other columns, and would count twice"):
-        options = create_job_options(unique_name, unique_name, l2=0.1)
-        shared_client.submit_job(options, path, WITH_COLUMN)
+@pytest.mark.parametrize("row_count", [600, 900], ids=["equal", "grown"])
+@pytest.mark.parametrize("is_extended", [False, True])
+def test_job_refuses_a_file_beside_partitions_with_other_columns(
+    shared_client, unique_name, write_table, row_count, is_extended
+):
+    client, name, hour = shared_client, unique_name, create_hour(0, 900)
+    client.import_files(name, write_table("0", hour[:600]), FIRST)
+    if is_extended:
+        client.import_files(name, write_table("1", create_hour(1)), WITH_COLUMN)
+    path, options = write_table("copy", hour[:row_count]), create_job_options(name, name, l2=0.1)
+    with pytest.raises(InvalidInputError, match=r"differ in city.*into one dataset"):
+        client.submit_job(options, path, ReadOptions() if is_extended else WITH_COLUMN)
+    client.import_files(name, path, WITH_COLUMN)
+    client.train_model(name, name, l2=0.1)
+    assert client.download_model(name).metadata.row_count == row_count + 600 * is_extended
+
+
+@EXTENSIONS
+def test_datasets_with_other_columns_are_combined_once_their_overlap_is_accepted(
+    shared_client, unique_name, write_table, extended
+):
+    client, names = shared_client, [f"{unique_name}-narrow", f"{unique_name}-wide"]
+    client.import_files(names[0], write_table("0", create_hour(0)), FIRST)
+    client.import_files(names[1], write_table("1", create_hour(1)), FIRST)
+    client.import_files(names[1], write_table("2", create_hour(2)), extended)
+    with pytest.raises(InvalidInputError, match=f"`dualgap dataset accept-overlap {names[0]}`"):
+        client.train_model(unique_name, names[::-1], l2=0.1)
+    client.accept_overlap(names[0])
+    client.train_model(unique_name, names, l2=0.1)
+    assert client.download_model(unique_name).metadata.row_count == 1800
 
 
 @pytest.mark.parametrize(
