@@ -53,6 +53,7 @@ def test_every_form_has_the_same_bits(
     shape, density, exception_share, max_dense_count, monkeypatch, tmp_path
 ):
     monkeypatch.setattr(sparse_weights, "MAX_DENSE_FEATURE_COUNT", max_dense_count)
+    monkeypatch.setattr(sparse_weights, "MAX_SCORING_DENSE_FEATURE_COUNT", max_dense_count)
     dense = create_dense_weights(shape[0], density, exception_share)
     weights, expected = create_sparse_weights(dense, shape[1]), dense.tobytes()
     assert weights.take(np.arange(len(dense) + 2000)).tobytes() == expected + bytes(16_000)
@@ -139,3 +140,13 @@ def test_edited_parquet_file_is_refused(tmp_path, indices, message):
     pq.write_table(pa.table({"label": [1]}), path)
     with pytest.raises(InvalidInputError, match="no format_version"):
         load_model(path)
+
+
+@pytest.mark.parametrize(("feature_count", "is_cached"), [(2**24, True), (2**24 + 1, False)])
+def test_only_scoring_creates_a_dense_array_at_the_default_modulus(feature_count, is_cached):
+    builder = WeightBuilder(feature_count)
+    builder.add_part(builder.encode_part(np.array([5]), np.array([0.5])))
+    weights = builder.create_weights()
+    assert weights.take(np.array([5, 6])).tolist() == [0.5, 0] and weights.byte_count < 2**20
+    assert (weights.get_weight(5), weights.get_weight(6)) == (0.5, 0)
+    assert (weights.byte_count > 8 * feature_count) == is_cached

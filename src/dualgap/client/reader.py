@@ -23,6 +23,7 @@ from dualgap.model.linear_model import Model
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
 from dualgap.runtime.caching import cache_property
+from dualgap.runtime.concurrency import run_blocking
 from dualgap.runtime.fork_locks import delay_forks
 
 logger = logging.getLogger(__name__)
@@ -72,7 +73,7 @@ class ModelReader:
         self._is_inherited = False
         self._process_id = os.getpid()
         try:
-            download = download_model(self._connection, model, follow)
+            download = self._download_model()
             self._version, self._model = self._loop.run_coroutine(download)
             self._start_polling()
         except BaseException:
@@ -231,9 +232,14 @@ class ModelReader:
         if is_first:
             logger.warning("refresh_failed model=%s error=%r", self._name, str(self._last_error))
 
+    async def _download_model(self) -> tuple[Version, Model]:
+        version, model = await download_model(self._connection, self._name, self._selector)
+        await run_blocking(model.sparse_weights.prepare_scoring)  # So that no prediction waits.
+        return version, model
+
     async def _load_new_version(self) -> None:
         if self._is_new(await self._connection.send_read(GetVersion(self._name, self._selector))):
-            version, model = await download_model(self._connection, self._name, self._selector)
+            version, model = await self._download_model()
             if self._is_new(version):
                 self._version, self._model = version, model
 

@@ -33,6 +33,8 @@ MAX_SEGMENT_COUNT = 2**19
 BATCH_SIZE = 2**20
 # A model with at most this many features also has a dense array, which Python indexes faster.
 MAX_DENSE_FEATURE_COUNT = 2**22
+# In a process that scores raw rows, the limit includes the default modulus, and 134 MB.
+MAX_SCORING_DENSE_FEATURE_COUNT = 2**24
 # Most cells of real rows are frequent features, and a cache hit is several times faster.
 CACHED_WEIGHT_COUNT = 2**16
 # An escape code counts the exceptions since the start of its block of 2^9 codes.
@@ -62,8 +64,7 @@ class SparseWeights:
             raise ValueError(f"an index is not below {feature_count=}")
         # With a final 0 for all features beyond the model's.
         self._dense: Floats | None = None
-        if feature_count <= MAX_DENSE_FEATURE_COUNT:
-            self._dense = self.create_dense_array(feature_count + 1)
+        self._cache_dense_array(MAX_DENSE_FEATURE_COUNT)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The closure of get_weight cannot be pickled."""
@@ -78,6 +79,10 @@ class SparseWeights:
         bitmaps = (level.view(np.uint32)[::2] for level in (self._directory, self._words))
         return WeightArrays(next(bitmaps), next(bitmaps), self._codes, self._exceptions)
 
+    def prepare_scoring(self) -> None:
+        """Spend a bounded amount of memory on faster lookups. Later calls do nothing."""
+        self._cache_dense_array(MAX_SCORING_DENSE_FEATURE_COUNT)
+
     def take(self, features: Integers) -> Floats:
         """Return the weights of nonnegative features, and 0 for those beyond feature_count."""
         if self._dense is not None:
@@ -89,6 +94,7 @@ class SparseWeights:
     @cache_property
     def get_weight(self) -> Callable[[int], float]:
         """Like take for one feature below feature_count, in Python."""
+        self.prepare_scoring()
         if self._dense is not None:
             return self._dense.data.__getitem__
         segment_count, segment_length = self.segment_count, self._segment_length
@@ -141,6 +147,10 @@ class SparseWeights:
         values, exceptions = abs(CODE_VALUES), np.sort(abs(self._exceptions))
         l1_norm = (counts * values).sum() + exceptions.sum()
         return float(l1_norm), float((counts * values**2).sum() + np.square(exceptions).sum())
+
+    def _cache_dense_array(self, max_feature_count: int) -> None:
+        if self._dense is None and self.feature_count <= max_feature_count:
+            self._dense = self.create_dense_array(self.feature_count + 1)
 
     def _get_tables(self) -> tuple[Words, Words, Codes, NDArray[np.int64], Floats]:
         return self._directory, self._words, self._codes, self._block_starts, self._exceptions

@@ -34,6 +34,7 @@ def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     """Score a dict of columns, a DataFrame or an Arrow table, as if it were a Parquet file."""
     specification = model.metadata.specification
     columns, fields = _select_columns(table, specification)
+    model.sparse_weights.prepare_scoring()
     row_count, batch_row_count = len(next(iter(columns.values()))), BATCH_CELL_COUNT // len(fields)
 
     def predict_batch(start: int) -> NDArray[np.float64]:
