@@ -26,6 +26,7 @@ COMMANDS = {
     "generate": "write synthetic click logs",
     "train": "train a model until its duality gap is certified",
     "predict": "print one prediction per row",
+    "serve": "score rows over HTTP with a model's newest certified version",
     "evaluate": "report a model's metrics on files or on a dataset",
     "export": "write a model version to a file",
     "audit": "recompute a version and its gap from stored rows and duals",

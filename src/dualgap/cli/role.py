@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import socket
 from pathlib import Path
 
 from dualgap.cluster.settings import (
@@ -15,10 +14,10 @@ from dualgap.errors import InvalidInputError
 from dualgap.files.locations import resolve_directory
 from dualgap.runtime.parallel import count_cores
 from dualgap.transport.addresses import (
-    format_address,
+    get_advertised_address,
     is_loopback_host,
+    is_wildcard_host,
     parse_address,
-    parse_ip_address,
 )
 
 DEFAULT_PORTS = {"coordinator": 7400, "server": 7401, "worker": 7402, "metadata": 7403}
@@ -94,10 +93,9 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
             f"--listen {arguments.listen} is not a loopback address, so it needs --tls-directory "
             "(see `dualgap certs`) or --insecure"
         )
-    default_host = socket.gethostname() if _is_wildcard_host(host) else host
-    advertise = arguments.advertise or format_address(default_host, port)
+    advertise = arguments.advertise or get_advertised_address(arguments.listen)
     advertised_host, advertised_port = parse_address(advertise)
-    if _is_wildcard_host(advertised_host) or 0 in (port, advertised_port):
+    if is_wildcard_host(advertised_host) or 0 in (port, advertised_port):
         raise InvalidInputError(
             f"other nodes cannot connect to --listen {arguments.listen} --advertise {advertise}"
         )
@@ -120,11 +118,6 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         thread_count=arguments.threads or count_cores(),
         is_insecure=arguments.insecure,
     )
-
-
-def _is_wildcard_host(host: str) -> bool:
-    ip_address = parse_ip_address(host)
-    return ip_address is not None and ip_address.is_unspecified
 
 
 def _resolve_endpoints(arguments: argparse.Namespace) -> tuple[str, ...]:

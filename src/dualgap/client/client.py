@@ -42,6 +42,7 @@ from dualgap.transport.calls import Reply, Request
 
 if TYPE_CHECKING:
     from dualgap.client.models.audits import AuditReport
+    from dualgap.client.prediction_server import PredictionServer
     from dualgap.model.linear_model import Model
     from dualgap.rows.sparse_rows import Rows
 
@@ -49,6 +50,7 @@ AnyPath = str | PathLike[str]
 ProgressCallback = Callable[[api.JobStatus], None]
 DEFAULT_READ_OPTIONS = ReadOptions()
 IDENTITY_PATTERN = re.compile(r"[0-9a-f]{32}-\S+")
+DEFAULT_SERVING_ADDRESS = "127.0.0.1:7410"
 JOB_POLL_SECONDS = 1.0
 # A job resumes after a restart of the whole cluster, so waiting for it outlasts one.
 DEFAULT_JOB_RETRY_TIMEOUT = 300.0
@@ -70,6 +72,7 @@ class Client:
         retry_timeout: float | None = None,
     ) -> None:
         tls_path = None if tls_directory is None else Path(tls_directory)
+        self._cluster, self._tls_directory = cluster, tls_path and tls_path.absolute()
         self._job_retry_timeout = retry_timeout or DEFAULT_JOB_RETRY_TIMEOUT
         self._connection = Connection(cluster, tls_path, retry_timeout)
         self._loop = LoopThread(self._connection.network.close)
@@ -342,6 +345,27 @@ class Client:
         exported, downloaded = self._download_version(model, version)
         save_model(path, downloaded)
         return exported
+
+    def serve_model(
+        self,
+        model: str,
+        listen: str = DEFAULT_SERVING_ADDRESS,
+        *,
+        advertise: str | None = None,
+        insecure: bool = False,
+    ) -> "PredictionServer":
+        """Run `dualgap serve` in background threads, until the result is closed."""
+        with delay_forks():
+            from dualgap.client.prediction_server import PredictionServer
+            from dualgap.client.reader import ModelReader
+
+        def create_reader() -> ModelReader:
+            timeout = self._connection.retry_timeout
+            return ModelReader(
+                self._cluster, model, tls_directory=self._tls_directory, retry_timeout=timeout
+            )
+
+        return PredictionServer(create_reader, listen, advertise, self._tls_directory, insecure)
 
     def audit_version(
         self, model: str, version: int | str = "latest", *, on_workers: bool = False

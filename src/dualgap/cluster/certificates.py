@@ -68,6 +68,12 @@ def create_certificates(
     return directories
 
 
+def is_node_credential(directory: Path) -> bool:
+    certificate = x509.load_pem_x509_certificate((directory / CERTIFICATE_FILE).read_bytes())
+    purposes = certificate.extensions.get_extension_for_class(x509.ExtendedKeyUsage).value
+    return ExtendedKeyUsageOID.SERVER_AUTH in purposes
+
+
 def _encode_host(host: str) -> x509.GeneralName:
     if ip_address := parse_ip_address(host):
         return x509.IPAddress(ip_address)

@@ -1,10 +1,11 @@
-"""Scores one raw row in Python, because the calls to Arrow for a table take milliseconds."""
+"""Scores raw rows in Python, because the calls to Arrow for a table take milliseconds."""
 
 import functools
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
+import numpy as np
 from mmh3 import mmh3_32_uintdigest
 from xxhash import xxh64_intdigest
 
@@ -27,7 +28,7 @@ from dualgap.formats.tables.python_cells import (
 from dualgap.migrations.hashing.rows import hash_legacy_categories
 from dualgap.model.linear_model import Model
 from dualgap.schema.column_types import NULL_TEXT, hash_category
-from dualgap.schema.specification import FIRST_TYPED_VERSION, FeatureSpecification
+from dualgap.schema.specification import FIRST_TYPED_VERSION, ColumnHashing, FeatureSpecification
 
 
 class _RowLayout(NamedTuple):
@@ -48,11 +49,39 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     """Score a mapping from column names to cells, as predict_table scores a table of that row."""
     specification = model.metadata.specification
     hashing = get_hashing(specification)
-    get_weight, modulus = model.sparse_weights.get_weight, hashing.modulus
-    if model.sparse_weights.feature_count < modulus:
-        get_weight = functools.partial(_get_weight_or_zero, model)
-    layout = _find_layout(specification, tuple(row))
-    margin = model.intercept
+    get_weight, modulus = _select_lookup(model, hashing), hashing.modulus
+    margin, keys = _hash_row(row, _find_layout(specification, tuple(row)), model, get_weight)
+    return _convert_margin(margin + sum([get_weight(key % modulus) for key in keys]), model)
+
+
+def predict_rows(rows: Iterable[Mapping[Any, Any]], model: Model) -> list[float]:
+    """Return the bits of predict_row for each row, with one lookup for all their categories."""
+    specification = model.metadata.specification
+    hashing = get_hashing(specification)
+    get_weight = _select_lookup(model, hashing)
+    previous_row_keys, sums, keys = None, [], list[int]()
+    for row_index, row in enumerate(rows):
+        try:
+            if (row_keys := tuple(row)) != previous_row_keys:
+                layout, previous_row_keys = _find_layout(specification, row_keys), row_keys
+            margin, category_keys = _hash_row(row, layout, model, get_weight)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"row index {row_index}: {error}") from None
+        sums.append((margin, len(keys), len(keys) + len(category_keys)))
+        keys += category_keys
+    features = np.array(keys, np.uint64) % hashing.modulus
+    weights = model.sparse_weights.take(features.view(np.int64)).tolist()
+    return [
+        _convert_margin(margin + sum(weights[start:stop]), model) for margin, start, stop in sums
+    ]
+
+
+def _hash_row(
+    row: Mapping[Any, Any], layout: _RowLayout, model: Model, get_weight: Callable[[int], float]
+) -> tuple[float, list[int]]:
+    """Return the margin without the categories, and their keys."""
+    specification, margin = model.metadata.specification, model.intercept
+    hashing = get_hashing(specification)
     if layout.offset_column and (name := specification.offset_column):
         row_key, path = layout.offset_column
         margin += convert_number(select_field(row[row_key], path), name)
@@ -76,11 +105,14 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
                 continue
             for key, value in features:
                 value = math.copysign(math.log1p(abs(value)), value) if is_logarithmic else value
-                margin += get_weight(key % modulus) * value
+                margin += get_weight(key % hashing.modulus) * value
         keys = [key for name in hashing.categorical_columns for key in column_keys.get(name, ())]
         for cross in hashing.crosses:
             keys += _cross_keys(column_keys, cross)
-    margin += sum([get_weight(key % modulus) for key in keys])
+    return margin, keys
+
+
+def _convert_margin(margin: float, model: Model) -> float:
     if model.metadata.objective.loss != "logistic":
         return margin
     odds = math.exp(-abs(margin))
@@ -121,6 +153,12 @@ def _cross_keys(column_keys: Mapping[str, list[int]], cross: tuple[str, ...]) ->
     for right in others:
         keys = [xxh64_intdigest(item.to_bytes(8, "little"), key) for key in keys for item in right]
     return keys
+
+
+def _select_lookup(model: Model, hashing: ColumnHashing) -> Callable[[int], float]:
+    if model.sparse_weights.feature_count < hashing.modulus:
+        return functools.partial(_get_weight_or_zero, model)
+    return model.sparse_weights.get_weight
 
 
 def _get_weight_or_zero(model: Model, index: int) -> float:

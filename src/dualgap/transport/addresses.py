@@ -1,6 +1,7 @@
 """HOST:PORT addresses."""
 
 import ipaddress
+import socket
 
 from dualgap.errors import InvalidInputError
 
@@ -29,3 +30,14 @@ def is_loopback_host(host: str) -> bool:
     """Names other than localhost are not resolved, because their addresses can change."""
     ip_address = parse_ip_address(host)
     return host == "localhost" if ip_address is None else ip_address.is_loopback
+
+
+def is_wildcard_host(host: str) -> bool:
+    ip_address = parse_ip_address(host)
+    return ip_address is not None and ip_address.is_unspecified
+
+
+def get_advertised_address(listen: str) -> str:
+    """Return listen, with the machine's name if its host is 0.0.0.0 or ::."""
+    host, port = parse_address(listen)
+    return format_address(socket.gethostname() if is_wildcard_host(host) else host, port)
