@@ -14,10 +14,9 @@ import pytest
 from dualgap import predict_row, predict_table
 from dualgap.schema.specification import FeatureSpecification
 from tests.formats.comparison import create_model
+from tests.formats.java import EXAMPLE_DIRECTORY, compile_examples
 
-EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
 CASE_PATH = EXAMPLE_DIRECTORY / "hashing_cases.json"
-JAVA_LIBRARIES = "/usr/share/java/lz4-java.jar:/usr/share/java/gson.jar"
 CELL_DECODERS = {
     "$binary": bytes.fromhex,
     "$uuid": UUID,
@@ -53,10 +52,8 @@ def test_product_computes_the_features(suite):
 
 
 def test_java_example_computes_the_features(tmp_path):
-    sources = EXAMPLE_DIRECTORY / "FeatureHasher.java", Path(__file__).parent / "PrintFeatures.java"
-    options = "-classpath", f"{JAVA_LIBRARIES}:{tmp_path}"
-    subprocess.run(["javac", *options, "-d", tmp_path, *sources], check=True)
-    lines = subprocess.check_output(["java", *options, "PrintFeatures", CASE_PATH]).splitlines()
+    command = compile_examples(tmp_path, Path(__file__).parent / "PrintFeatures.java")
+    lines = subprocess.check_output([*command, "PrintFeatures", CASE_PATH]).splitlines()
     cases = [case for suite in SUITES for case in suite["cases"]]
     for case, line in zip(cases, lines, strict=True):
         features = {index: value for index, value in json.loads(line).items() if value}
