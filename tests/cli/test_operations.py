@@ -56,7 +56,7 @@ def test_promote_export_and_delete_model(run_on_cluster, dataset):
 
     for output in ("model.npz", "model.parquet"):
         run_on_cluster(f"export --model {production} --output {output}")
-    assert "'.onnx'" in run_on_cluster("export --model absent --output model.onnx", 2).stderr
+    assert "'.pmml'" in run_on_cluster("export --model absent --output model.pmml", 2).stderr
     weights, table = load_model("model.npz").weights, pyarrow.parquet.read_table("model.parquet")
     assert table["index"].to_pylist() == np.flatnonzero(weights).tolist()
     assert table["weight"].to_pylist() == weights[weights != 0].tolist()

@@ -90,7 +90,7 @@ def test_file_that_is_also_in_dataset_counts_once(run_on_cluster, tmp_path, uniq
         ("empty", "empty: "),
         ("invalid --output invalid", "overwrite"),
         ("rows --output rows/../rows/part-1.libsvm", "overwrite"),
-        ("rows --output model.onnx", "the suffix '.onnx' names no model format"),
+        ("rows --output model.pmml", "the suffix '.pmml' names no model format"),
         ("rows --features 5", "--features"),
         ("rows --expected-partitions 3", "expected_partitions=3"),
         ("rows --model a/b", "'a/b'"),

@@ -12,7 +12,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--output",
         required=True,
         metavar="FILE|URI",
-        help="a .sparse or .parquet file of the nonzero weights, or a .npz file of all weights",
+        help="a .sparse, .parquet or .onnx file of the nonzero weights, or a .npz of all weights",
     )
     add_client_arguments(parser)
 

@@ -336,7 +336,7 @@ class Client:
         return self._run_coroutine(read_trained_partitions(self._connection, version))
 
     def export_model(self, model: str, path: AnyPath, version: int | str = "certified") -> Version:
-        """Atomically write a file or a URI whose suffix is .npz, .sparse or .parquet."""
+        """Atomically write a file or a URI whose suffix is .npz, .sparse, .parquet or .onnx."""
         with delay_forks():
             from dualgap.files.locations import parse_location
             from dualgap.model.model_file import save_model

@@ -10,7 +10,7 @@ import numpy as np
 
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.files.locations import AnyLocation, parse_location
-from dualgap.model import dense_file, parquet_file, sparse_file
+from dualgap.model import dense_file, onnx_file, parquet_file, sparse_file
 from dualgap.model.linear_model import Model
 from dualgap.model.sparse_weights import SparseWeights
 from dualgap.runtime.output_files import open_output
@@ -39,6 +39,8 @@ def write_model(stream: BinaryIO, model: Model, suffix: str) -> None:
     """Equal arguments give equal bytes. An empty suffix selects the npz format."""
     if (file_format := suffix.lower()[1:] or "npz") == "parquet":
         parquet_file.write_model(stream, model)
+    elif file_format == "onnx":
+        onnx_file.write_model(stream, model)
     else:
         for chunk in create_envelope(model, file_format).iterate_file(model.sparse_weights):
             stream.write(chunk)
@@ -56,7 +58,7 @@ def decode_model(buffer: bytes | memoryview) -> Model:
 
 
 def load_model(path: Path | str) -> Model:
-    """Read a model file of any format, whatever its suffix is."""
+    """Read a model file of any format but ONNX, whatever its suffix is."""
     try:
         with open(path, "rb") as stream:
             return _read_model(stream, str(path))

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import importlib.util
 import os
 import secrets
 import stat
@@ -12,7 +13,7 @@ from typing import BinaryIO
 from dualgap.errors import InvalidInputError
 
 # A path without a suffix, such as /dev/stdout, receives the npz format.
-MODEL_SUFFIXES = ".npz", ".sparse", ".parquet"
+MODEL_SUFFIXES = ".npz", ".sparse", ".parquet", ".onnx"
 
 
 def validate_model_suffix(path: Path) -> None:
@@ -21,6 +22,8 @@ def validate_model_suffix(path: Path) -> None:
             f"{path}: the suffix {path.suffix!r} names no model format; use "
             + " or ".join(MODEL_SUFFIXES)
         )
+    if path.suffix.lower() == ".onnx" and importlib.util.find_spec("onnx") is None:
+        raise InvalidInputError(f"{path}: the ONNX format needs the extra dualgap[onnx]")
 
 
 @contextlib.contextmanager
