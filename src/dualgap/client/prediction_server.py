@@ -18,7 +18,7 @@ from dualgap.cluster.certificates import is_node_credential
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.formats.tables.columns import get_hashing
 from dualgap.model.linear_model import Model
-from dualgap.scoring.row_scoring import predict_rows
+from dualgap.scoring.batch_scoring import load_batch_kernels, predict_rows
 from dualgap.transport.addresses import (
     format_address,
     get_advertised_address,
@@ -66,7 +66,7 @@ class PredictionServer:
             # The port opens after the download, so that no connection waits for it.
             reader = stack.enter_context(create_reader())
             get_hashing(reader.model.metadata.specification)
-            predict_rows([], reader.model)  # The first request must not load the lookup kernel.
+            load_batch_kernels(reader.model)
             listening_socket = stack.enter_context(bind_socket(listen))
             address = format_address(host, listening_socket.getsockname()[1])
             address = advertise or get_advertised_address(address)

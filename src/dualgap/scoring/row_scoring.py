@@ -1,11 +1,10 @@
-"""Scores raw rows in Python, because the calls to Arrow for a table take milliseconds."""
+"""Scores one raw row in Python, because the calls to Arrow for a table take milliseconds."""
 
 import functools
 import math
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
-import numpy as np
 from mmh3 import mmh3_32_uintdigest
 from xxhash import xxh64_intdigest
 
@@ -31,7 +30,7 @@ from dualgap.schema.column_types import NULL_TEXT, hash_category
 from dualgap.schema.specification import FIRST_TYPED_VERSION, ColumnHashing, FeatureSpecification
 
 
-class _RowLayout(NamedTuple):
+class RowLayout(NamedTuple):
     """The used columns, grouped by the code that converts them.
 
     Each tuple starts with a column's name and its key in the row. It continues with the index of a
@@ -49,51 +48,9 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     """Score a mapping from column names to cells, as predict_table scores a table of that row."""
     specification = model.metadata.specification
     hashing = get_hashing(specification)
-    get_weight, modulus = _select_lookup(model, hashing), hashing.modulus
-    margin, keys = _hash_row(row, _find_layout(specification, tuple(row)), model, get_weight)
-    return _convert_margin(margin + sum([get_weight(key % modulus) for key in keys]), model)
-
-
-def predict_rows(rows: Iterable[Mapping[Any, Any]], model: Model) -> list[float]:
-    """Return the bits of predict_row for each row, with one lookup for all their categories."""
-    specification = model.metadata.specification
-    hashing = get_hashing(specification)
-    get_weight = _select_lookup(model, hashing)
-    previous_row_keys, sums, keys = None, [], list[int]()
-    for row_index, row in enumerate(rows):
-        try:
-            if (row_keys := tuple(row)) != previous_row_keys:
-                layout, previous_row_keys = _find_layout(specification, row_keys), row_keys
-            margin, category_keys = _hash_row(row, layout, model, get_weight)
-        except InvalidInputError as error:
-            raise InvalidInputError(f"row index {row_index}: {error}") from None
-        sums.append((margin, len(keys), len(keys) + len(category_keys)))
-        keys += category_keys
-    features = np.array(keys, np.uint64) % hashing.modulus
-    weights = model.sparse_weights.take(features.view(np.int64)).tolist()
-    return [
-        _convert_margin(margin + sum(weights[start:stop]), model) for margin, start, stop in sums
-    ]
-
-
-def _hash_row(
-    row: Mapping[Any, Any], layout: _RowLayout, model: Model, get_weight: Callable[[int], float]
-) -> tuple[float, list[int]]:
-    """Return the margin without the categories, and their keys."""
-    specification, margin = model.metadata.specification, model.intercept
-    hashing = get_hashing(specification)
-    if layout.offset_column and (name := specification.offset_column):
-        row_key, path = layout.offset_column
-        margin += convert_number(select_field(row[row_key], path), name)
-        if math.isnan(margin):
-            raise InvalidInputError(f"column {name!r} has no value")
-    is_logarithmic = hashing.numeric_transform == "log"
-    for name, row_key, index in layout.numbers:
-        value = convert_number(row[row_key], name)
-        if value > 0:
-            margin += get_weight(index) * (math.log1p(value) if is_logarithmic else value)
-        elif value < 0:
-            margin += get_weight(index) * (-math.log1p(-value) if is_logarithmic else value)
+    get_weight, modulus = select_lookup(model, hashing), hashing.modulus
+    layout = find_layout(specification, tuple(row))
+    margin = sum_numbers(row, layout, model, get_weight)
     if hashing.version < FIRST_TYPED_VERSION:
         keys = hash_legacy_categories(row, layout.legacy_categories, model)
     else:
@@ -104,15 +61,43 @@ def _hash_row(
                 column_keys[name] = [key for key, _ in features]
                 continue
             for key, value in features:
-                value = math.copysign(math.log1p(abs(value)), value) if is_logarithmic else value
-                margin += get_weight(key % hashing.modulus) * value
+                if hashing.numeric_transform == "log":
+                    value = math.copysign(math.log1p(abs(value)), value)
+                margin += get_weight(key % modulus) * value
         keys = [key for name in hashing.categorical_columns for key in column_keys.get(name, ())]
         for cross in hashing.crosses:
             keys += _cross_keys(column_keys, cross)
-    return margin, keys
+    return convert_margin(margin + sum([get_weight(key % modulus) for key in keys]), model)
 
 
-def _convert_margin(margin: float, model: Model) -> float:
+def select_lookup(model: Model, hashing: ColumnHashing) -> Callable[[int], float]:
+    if model.sparse_weights.feature_count < hashing.modulus:
+        return functools.partial(_get_weight_or_zero, model)
+    return model.sparse_weights.get_weight
+
+
+def sum_numbers(
+    row: Mapping[Any, Any], layout: RowLayout, model: Model, get_weight: Callable[[int], float]
+) -> float:
+    """Return the part of the margin from the intercept, the offset and layout.numbers."""
+    specification = model.metadata.specification
+    margin = model.intercept
+    if layout.offset_column and (name := specification.offset_column):
+        row_key, path = layout.offset_column
+        margin += convert_number(select_field(row[row_key], path), name)
+        if math.isnan(margin):
+            raise InvalidInputError(f"column {name!r} has no value")
+    is_logarithmic = get_hashing(specification).numeric_transform == "log"
+    for name, row_key, index in layout.numbers:
+        value = convert_number(row[row_key], name)
+        if value > 0:
+            margin += get_weight(index) * (math.log1p(value) if is_logarithmic else value)
+        elif value < 0:
+            margin += get_weight(index) * (-math.log1p(-value) if is_logarithmic else value)
+    return margin
+
+
+def convert_margin(margin: float, model: Model) -> float:
     if model.metadata.objective.loss != "logistic":
         return margin
     odds = math.exp(-abs(margin))
@@ -155,23 +140,17 @@ def _cross_keys(column_keys: Mapping[str, list[int]], cross: tuple[str, ...]) ->
     return keys
 
 
-def _select_lookup(model: Model, hashing: ColumnHashing) -> Callable[[int], float]:
-    if model.sparse_weights.feature_count < hashing.modulus:
-        return functools.partial(_get_weight_or_zero, model)
-    return model.sparse_weights.get_weight
-
-
 def _get_weight_or_zero(model: Model, index: int) -> float:
     return model.sparse_weights.get_weight(index) if index < model.feature_count else 0.0
 
 
 @functools.lru_cache(maxsize=64)
-def _find_layout(specification: FeatureSpecification, row_keys: tuple[Any, ...]) -> _RowLayout:
+def find_layout(specification: FeatureSpecification, row_keys: tuple[Any, ...]) -> RowLayout:
     hashing = get_hashing(specification)
     has_types = hashing.version >= FIRST_TYPED_VERSION
     used_names = list_used_columns(specification, needs_labels=False)
     columns = find_columns(row_keys, used_names, has_types, list_optional_columns(specification))
-    layout = _RowLayout([], [], [], [], columns.get(specification.offset_column or ""))
+    layout = RowLayout([], [], [], [], columns.get(specification.offset_column or ""))
     if not has_types:
         for name in hashing.numeric_columns:
             index = mmh3_32_uintdigest(name.encode(), hashing.seed) % hashing.modulus

@@ -109,10 +109,10 @@ def _hash_column(
             if map_keys is None and scalar_type == "number":
                 map_keys = pa.array(np.arange(len(keys)) - element_offsets[:-1].repeat(lengths))
             if map_keys is not None:
-                keys = _hash_categories(map_keys, name, "string", keys)[0]
+                keys = hash_categories(map_keys, name, "string", keys)[0]
         else:
             if scalar_type != "number":
-                return _Features(offsets, *_hash_categories(cells, name, scalar_type, keys))
+                return _Features(offsets, *hash_categories(cells, name, scalar_type, keys))
             if cells.null_count == len(cells):
                 return _Features(offsets, keys, np.zeros(len(keys)))
             numbers = convert_numbers(cells, name, has_decimal_comma)
@@ -127,7 +127,7 @@ def _has_typed_value(cells: Any) -> bool:
     return not is_text and cells.is_null(nan_is_null=True).false_count > 0
 
 
-def _hash_categories(
+def hash_categories(
     cells: Any, name: str, scalar_type: str, seeds: NDArray[np.uint64]
 ) -> tuple[NDArray[np.uint64], NDArray[np.float64]]:
     cells = encode_cells(cells, name, scalar_type)

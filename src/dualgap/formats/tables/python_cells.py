@@ -213,8 +213,9 @@ def _convert_to_integer(cell: Any, scalar_type: str) -> Any:
         return int(cell) if float(cell).is_integer() and abs(float(cell)) < limit else None
     if not isinstance(cell, int | np.integer | Decimal) or isinstance(cell, np.timedelta64):
         return None
-    if scalar_type in FLOAT_TYPES:
-        return compute_float_bits(float(cell), scalar_type)
+    if scalar_type in FLOAT_TYPES:  # A Decimal overflows to infinity, where an int would raise.
+        number = float(Decimal(cell) if isinstance(cell, int) else cell)
+        return compute_float_bits(number, scalar_type)
     return format_whole_decimal(cell) if isinstance(cell, Decimal) else int(cell)
 
 
