@@ -26,7 +26,9 @@ async def run_job(simulation, name):
     await wait_until(lambda: states[-1].find_job(name).state == "certified")
 
 
-@pytest.mark.parametrize(("role", "subject"), [("server", "features"), ("worker", "rows")])
+@pytest.mark.parametrize(
+    ("role", "subject"), [("server", "features"), ("worker", "rows with 8 distinct features")]
+)
 def test_job_is_refused_until_the_nodes_have_enough_memory(monkeypatch, role, subject):
     simulation, memory_sizes = create_simulation(), {role: 100}
 
