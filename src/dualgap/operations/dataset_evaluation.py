@@ -35,6 +35,12 @@ def validate_dataset(
             "evaluate the files, or import them into a new dataset whose --feature-columns and "
             "--cross omit these"
         )
+    if unread := sorted(set().union(*map(specification.list_features_absent_from, stored))):
+        raise ConflictError(
+            f"dataset {name!r} has partitions that were read without the model's features "
+            f"{'; '.join(map(','.join, unread))}; evaluate the files, or import them into a new "
+            "dataset with the model's --feature-columns and --cross"
+        )
     if not any(partition.summary.row_count for partition in dataset.partitions):
         raise InvalidInputError(f"dataset {name!r} has no rows")
     if loss == "squared" and any(part.negative_sampling_rate != 1 for part in dataset.partitions):

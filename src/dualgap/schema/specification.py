@@ -96,6 +96,13 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
         features = self.hashing.list_features() if self.hashing else set()
         return {names for names in features if types.keys() >= set(names)}
 
+    def list_features_absent_from(self, other: "FeatureSpecification") -> set[tuple[str, ...]]:
+        """Return the typed features that other does not read, even as a struct without fields."""
+        read = other.hashing.list_features() if other.hashing else set()
+        untyped = {names[0] for names in read}.difference(other.get_column_types())
+        absent = self.list_typed_features() - read
+        return {names for names in absent if not any(list_struct_fields(n, names) for n in untyped)}
+
 
 class ReadOptions(msgspec.Struct, frozen=True):
     """What the user stated about the input files. None means not stated.

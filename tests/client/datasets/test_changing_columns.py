@@ -229,6 +229,31 @@ def test_stored_rows_are_not_scored_with_a_column_that_the_model_lacks(
     assert metrics["log_loss"] == pytest.approx(compute_log_loss(holdout, expected))
 
 
+@EXTENSIONS
+@pytest.mark.parametrize("absent_columns", [[], ["city"]], ids=["present", "absent"])
+def test_stored_rows_are_not_scored_without_a_feature_of_the_model(
+    shared_client, unique_name, write_table, extended, absent_columns
+):
+    client, name, holdout_name = shared_client, unique_name, f"{unique_name}-holdout"
+    client.import_files(name, write_table("0", create_hour(0)), FIRST)
+    client.import_files(name, write_table("1", create_hour(1)), extended)
+    client.train_model(name, name, l2="1/n")
+    holdout = create_hour(9).drop_columns(absent_columns)
+    expected = score_everywhere(client, name, path := write_table("holdout", holdout), holdout)
+    for options in FIRST, extended:
+        client.import_files(holdout_name, path, options)
+        with pytest.raises(ConflictError, match=r"without the model's features city.*new dataset"):
+            client.evaluate_version(name, holdout_name)
+    with pytest.raises(ConflictError, match="without the model's features"):
+        client.train_model(name, name, l2=["1/n", "3/n"], validation_dataset=holdout_name)
+    client.delete_dataset(holdout_name)
+    columns = extended.feature_columns or FIRST.feature_columns
+    options = ReadOptions(feature_columns=columns, crosses=extended.crosses, feature_count=256)
+    client.import_files(holdout_name, path, options)
+    metrics = client.evaluate_version(name, holdout_name)
+    assert metrics["log_loss"] == pytest.approx(compute_log_loss(holdout, expected))
+
+
 @pytest.mark.parametrize("feature_columns", [(), ("user", "device")])
 def test_struct_of_the_null_type_gains_its_fields(
     shared_client, unique_name, tmp_path, feature_columns
@@ -247,6 +272,8 @@ def test_struct_of_the_null_type_gains_its_fields(
         client.train_model(name, name, l2="1/n", warm_start=path != hours[0][0])
         for hour in hours:
             score_everywhere(client, name, *hour)
+    client.import_files(f"{name}-null", hours[0][0], options)
+    assert client.evaluate_version(name, f"{name}-null")["row_count"] == 600
     client.import_files(f"{name}-at-once", [path for path, _ in hours], options)
     for dataset in name, f"{name}-at-once":
         hashing = client.get_dataset(dataset).specification.hashing
