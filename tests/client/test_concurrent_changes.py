@@ -64,6 +64,8 @@ PIN = "version pin --model NAME --version 1"
         (api.AddPartitions, "import part-1.libsvm --dataset NAME", ["dataset delete NAME"]),
         (api.DeleteModel, "model delete NAME", ["model delete NAME", PROMOTION]),
         (api.PromoteVersion, "promote --model NAME --from source-1:certified", [PROMOTION]),
+        (api.ConfigureModel, "model unprotect NAME", ["model protect NAME"]),
+        (api.DeleteModel, "model delete NAME", ["model protect NAME", "model unprotect NAME"]),
         (api.PinVersion, PIN.replace("pin", "unpin"), [PIN]),
         (api.SubmitJob, "train --model NAME --dataset NAME", [PROMOTION]),
         (api.SubmitJob, "train --model NAME --dataset NAME", ["dataset delete NAME", IMPORT]),
@@ -74,7 +76,7 @@ def test_abandoned_request_has_no_effect_after_a_later_change(
 ):
     def read_state():
         job_count = len(shared_client.list_jobs())
-        return shared_client.list_datasets(), shared_client.list_versions(), job_count
+        return shared_client.list_datasets(), shared_client.list_models(), job_count
 
     assert run_command(IMPORT) == run_command(PROMOTION) == 0
     with fail_request(request_type, is_applied=False) as requests:

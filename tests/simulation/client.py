@@ -21,6 +21,7 @@ from dualgap.errors import (
 )
 from dualgap.model.model_file import decode_model
 from dualgap.protocol import api, transitions
+from dualgap.protocol.records import JobOptions
 from dualgap.protocol.transitions import count_responses
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.network import MemoryNetwork
@@ -169,7 +170,7 @@ def get_accessed_names(request):
             return {("job", request.job_id)}, set()
         case api.PromoteVersion():
             return {("model", request.model)}, {("model", request.source_model)}
-        case api.DeleteModel() | api.PinVersion():
+        case api.DeleteModel() | api.PinVersion() | api.ConfigureModel():
             return {("model", request.model)}, set()
         case api.DrainNode():
             return {("node", request.node_id)}, set()
@@ -204,6 +205,10 @@ def is_reply_correct(state, request, reply):
             return all((name, identity) not in state.partitions for identity in request.identities)
         case api.PromoteVersion():
             return reply.certified and reply == state.find_version(request.model, "latest")
+        case api.ConfigureModel():
+            record = state.root.models[request.model]
+            has_count = request.retained_count in (None, record.retained_count)
+            return has_count and request.is_protected in (None, record.is_protected)
         case api.DeleteModel():
             return not state.list_versions(request.model)
         case api.DrainNode():
@@ -220,6 +225,10 @@ def is_error_correct(state, request, error):
             return state.find_job(request.job_id) is None
         case api.SubmitJob(options=options), NotFoundError():
             return not state.datasets.keys() >= set(options.datasets)
+        case api.SubmitJob(options=JobOptions(model=model)) | api.DeleteModel(
+            model=model
+        ), ConflictError() if state.is_protected(model):
+            return "is protected" in str(error)
         case api.SubmitJob(options=options), ConflictError():
             job = state.find_job(options.job_id)
             return get_submitted_options(job) != options if job else options.model in active_models
@@ -227,9 +236,9 @@ def is_error_correct(state, request, error):
             return request.dataset not in state.datasets
         case api.PromoteVersion(), NotFoundError() | CollectedError():
             return state.find_version(request.source_model, request.selector) is None
-        case api.DeleteModel(), NotFoundError():
+        case api.DeleteModel() | api.ConfigureModel(), NotFoundError():
             return not state.list_versions(request.model)
-        case api.DeleteModel() | api.PromoteVersion(), ConflictError():
+        case api.DeleteModel() | api.PromoteVersion() | api.ConfigureModel(), ConflictError():
             return request.model in active_models
         case api.DrainNode(), NotFoundError():
             return request.node_id not in state.root.drained_nodes

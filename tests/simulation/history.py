@@ -137,6 +137,8 @@ class History:
         trained_models = [job.options.model for job in previous.root.jobs if job.is_active]
         for model in state.root.models:
             versions = state.list_versions(model)
+            if state.is_protected(model) != previous.is_protected(model):
+                self._require_request(api.ConfigureModel, model)
             if versions != previous.list_versions(model) and model not in trained_models:
                 self._require_request(api.PromoteVersion if versions else api.DeleteModel, model)
 
@@ -154,6 +156,8 @@ class History:
         models = [job.options.model for job in state.jobs if job.is_active]
         for names in job_ids, models:
             require_property(len(set(names)) == len(names), "history", f"duplicate jobs: {names}")
+        is_trained = any(map(state.is_protected, models))
+        require_property(not is_trained, "history", f"one of {models} is protected and has a job")
         for old_job in previous.jobs:
             job_id = old_job.options.job_id
             job = state.find_job(job_id)
@@ -204,6 +208,7 @@ class History:
             )
         known_versions = self._versions.setdefault(model, {})
         for version in versions:
+            version = replace(version, is_weights_only=False)  # Retention may set it.
             known = known_versions.get(version.version)
             if version == known:
                 continue

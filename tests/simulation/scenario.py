@@ -152,6 +152,14 @@ def add_delayed_submissions(scenario):
     return replace(scenario, activities=(*scenario.activities, "delay_submission"))
 
 
+def add_model_settings(scenario):
+    """Retain few versions with rows, so that garbage collection meets those without."""
+    names = "RETAINED_RECENT_VERSIONS", "RETAINED_CERTIFIED_VERSIONS"
+    constants = scenario.constants | {f"protocol.transitions.{name}": 1 for name in names}
+    activities = (*scenario.activities, "configure_models")
+    return replace(scenario, activities=activities, constants=constants, target_gap=0.2)
+
+
 def add_coordinator_disk_faults(scenario):
     generator = random.Random(f"coordinator_disks/{scenario.seed}")
     faults = tuple(
@@ -186,6 +194,7 @@ EXTENSIONS = {
     "delayed_submissions": add_delayed_submissions,
     "coordinator_disks": add_coordinator_disk_faults,
     "single_replica": remove_replicas,
+    "model_settings": add_model_settings,
 }
 
 

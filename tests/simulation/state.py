@@ -46,6 +46,9 @@ class State:
     def list_versions(self, model):
         return self.root.models[model].versions if model in self.root.models else ()
 
+    def is_protected(self, model):
+        return model in self.root.models and self.root.models[model].is_protected
+
     def find_version(self, model, selector):
         """Return the retained version that selector names, or None."""
         for version in reversed(self.list_versions(model)):
@@ -72,6 +75,11 @@ class State:
             references[digest] = "weight index"
             references.update(dict.fromkeys(get_record(digest, WeightIndex).parts, "weight part"))
         evaluated = [job.evaluated_version for job in active_jobs if job.evaluated_version]
+        for version in versions:
+            if version.is_weights_only:
+                plan = get_record(version.manifest, Manifest).plan
+                references.update({version.manifest: "manifest", plan: "plan"})
+        versions = [version for version in versions if not version.is_weights_only]
         manifests = [job.head for job in active_jobs] + [version.manifest for version in versions]
         manifests += [version.dual_manifest for version in versions + evaluated]
         partitions = [item for dataset in self.datasets.values() for item in dataset.partitions]

@@ -38,6 +38,7 @@ class Workload:
             "race_jobs": self._race_jobs,
             "edit_models": self._edit_models,
             "delay_submission": self._delay_submission,
+            "configure_models": self._configure_models,
         }
         await gather_results(activities[name]() for name in self._scenario.activities)
 
@@ -176,6 +177,19 @@ class Workload:
         await client.send_request(request)
         self._history.open_requests.remove(request)
         await client.send_change(api.CancelJob(request.options.job_id))
+
+    async def _configure_models(self):
+        """Release versions to a model with changing settings, and roll it back."""
+        random, model = self._random, "production"
+        for _ in range(3):
+            await self._run_job(self._create_options("release"))
+            for request in (
+                api.PromoteVersion(model, "release", "certified"),
+                api.ConfigureModel(model, random.choice([None, True, False]), random.randint(2, 3)),
+            ):
+                await self._client.send_change(request)
+        await self._client.send_change(api.PromoteVersion(model, model, str(random.randint(1, 2))))
+        await self._run_job(self._create_options(model))
 
     async def _edit_models(self):
         for _ in range(3):

@@ -88,9 +88,8 @@ def print_dry_run(
     print_record(fields | ({"changes": rows} if rows else {}), is_json=False)
 
 
-def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
-    fields = describe_dataset(name, dataset.partitions)
-    partitions = [
+def describe_partitions(partitions: Sequence[Partition]) -> list[dict[str, object]]:
+    return [
         {
             "name": partition.name,
             "row_count": partition.summary.row_count,
@@ -100,8 +99,13 @@ def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
             "identity": partition.identity,
             "workers": partition.workers,
         }
-        for partition in dataset.partitions
+        for partition in partitions
     ]
+
+
+def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
+    fields = describe_dataset(name, dataset.partitions)
+    partitions = describe_partitions(dataset.partitions)
     if is_json:
         print_json(fields | {"specification": dataset.specification, "partitions": partitions})
     else:
@@ -118,6 +122,7 @@ def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
         "name": arguments.name,
         "deleted_partition_count": len(result.deleted),
         "partition_count": len(result.kept),
+        "holding_versions": [f"{item.model}:{item.version}" for item in result.holding_versions],
     }
     if arguments.dry_run:
         print_dry_run(fields, {"deleted": result.deleted}, arguments.json)

@@ -1,15 +1,17 @@
-"""List, pin or unpin the retained versions of models."""
+"""List, show, pin or unpin the retained versions of models."""
 
 import argparse
 
 from msgspec.structs import asdict
 
 from dualgap.cli.client_options import add_actions, add_version_arguments, create_client
+from dualgap.cli.dataset import describe_partitions
 from dualgap.cli.output import print_record, print_records
 from dualgap.protocol.records import Version
 
 ACTIONS = {
     "list": "list the retained versions",
+    "show": "list the partitions that a version was trained on",
     "pin": "keep a certified version, and its rows, until it is unpinned",
     "unpin": "let retention remove a version again",
 }
@@ -23,13 +25,14 @@ COLUMNS = (
     "round",
     "committed_at",
     "pinned",
+    "is_weights_only",
 )
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = add_actions(parser, ACTIONS)
     actions["list"].add_argument("--model", metavar="NAME", help="default: every model")
-    for action in ("pin", "unpin"):
+    for action in ("show", "pin", "unpin"):
         add_version_arguments(actions[action], default_version="certified")
 
 
@@ -38,6 +41,10 @@ def run_command(arguments: argparse.Namespace) -> None:
         if arguments.action == "list":
             versions = client.list_versions(arguments.model)
             print_records("versions", list(map(asdict, versions)), COLUMNS, arguments.json)
+        elif arguments.action == "show":
+            version = client.get_version(arguments.model, arguments.version)
+            partitions = describe_partitions(client.read_trained_partitions(version))
+            print_version(version, arguments.json, partitions=partitions)
         else:
             version = client.pin_version(
                 arguments.model, arguments.version, arguments.action == "pin"
@@ -45,6 +52,6 @@ def run_command(arguments: argparse.Namespace) -> None:
             print_version(version, arguments.json)
 
 
-def print_version(version: Version, is_json: bool) -> None:
-    fields = asdict(version)
-    print_record(fields if is_json else {name: fields[name] for name in COLUMNS}, is_json)
+def print_version(version: Version, is_json: bool, **extra_fields: object) -> None:
+    fields = asdict(version) if is_json else {name: getattr(version, name) for name in COLUMNS}
+    print_record(fields | extra_fields, is_json)

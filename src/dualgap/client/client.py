@@ -28,7 +28,7 @@ from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.files.locations import AnyLocation, list_locations
 from dualgap.protocol import api
 from dualgap.protocol.import_decision import ImportResult, ImportRules, MissingAction
-from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
+from dualgap.protocol.records import Dataset, Job, JobOptions, ModelRecord, Partition, Version
 from dualgap.runtime.fork_locks import delay_forks
 from dualgap.runtime.output_files import validate_model_suffix
 from dualgap.schema.specification import (
@@ -318,6 +318,17 @@ class Client:
 
         return self._run_coroutine(upload_model(self._connection, model, load_model(Path(path))))
 
+    def list_models(self) -> dict[str, ModelRecord]:
+        return self._send_read(api.ListModels())
+
+    def protect_model(self, model: str, is_protected: bool = True) -> None:
+        """Refuse deletion, training, and a new version with another label column or loss."""
+        self._send_write(api.ConfigureModel(model, is_protected=is_protected))
+
+    def retain_versions(self, model: str, count: int) -> None:
+        """Keep the weights of model's last count certified versions, without their rows."""
+        self._send_write(api.ConfigureModel(model, retained_count=count))
+
     def delete_model(self, model: str, *, is_temporary: bool = False) -> None:
         """Delete all versions. Later versions of the same name continue their numbering.
 
@@ -329,7 +340,7 @@ class Client:
         return self._download_version(model, version)[1]
 
     def read_trained_partitions(self, version: Version) -> tuple[Partition, ...]:
-        """Return the partitions of a retained version that a job of this cluster has trained."""
+        """Return the partitions that a retained version was trained on. A loaded one has none."""
         with delay_forks():
             from dualgap.client.models.downloads import read_trained_partitions
 

@@ -37,6 +37,7 @@ _CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable
     api.PromoteVersion: Operations.promote_version,
     api.AddVersion: Operations.add_version,
     api.PinVersion: Operations.pin_version,
+    api.ConfigureModel: Operations.configure_model,
     api.DeleteModel: Operations.delete_model,
     api.DrainNode: Operations.drain_node,
 }

@@ -16,6 +16,7 @@ from dualgap.consensus.root_register import RootRegister
 from dualgap.consensus.stored_record import read_root_record
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
 from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
+from dualgap.coordinator.state.change_log import log_change
 from dualgap.coordinator.state.reads import StateReader
 from dualgap.coordinator.state.root_writer import RootWriter
 from dualgap.coordinator.state.term import TICK_SECONDS, BlockTableCache, Term
@@ -37,7 +38,7 @@ from dualgap.protocol.records import Root
 from dualgap.runtime.concurrency import await_with_check, gather_results, get_loop_time
 from dualgap.storage.disk import Disk
 from dualgap.storage.placement import GetServerSet, ServerSet
-from dualgap.transport.calls import Access, Request, Router, get_reply_decoder
+from dualgap.transport.calls import Access, Request, Router, current_caller, get_reply_decoder
 from dualgap.transport.versions import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
@@ -55,6 +56,7 @@ class ForwardedRequest(Request[bytes], frozen=True):
 
     name: str
     body: bytes
+    caller: str
 
 
 def _omit_refused_nodes(nodes: list[NodeIdentity], root: Root) -> list[NodeIdentity]:
@@ -106,6 +108,8 @@ class Coordinator:
         router.add_handler(GetServerSet, self._get_server_set, Access.READER)
         router.add_handler(api.GetVersion, reader.get_version, Access.READER)
         router.add_handler(api.ListVersions, reader.list_versions, Access.READER)
+        router.add_handler(api.ListModels, reader.list_models, Access.READER)
+        router.add_handler(api.ListRowHolders, reader.list_row_holders, Access.READER)
         router.add_handler(api.GetDataset, reader.get_dataset, Access.READER)
         router.add_handler(api.ListDatasets, reader.list_datasets, Access.READER)
         router.add_handler(api.ListJobs, reader.list_jobs, Access.READER)
@@ -153,7 +157,8 @@ class Coordinator:
             if self._lease.leader_address != address:
                 raise UnavailableError("the leader changed during the request")
 
-        forwarded = ForwardedRequest(type(request).__name__, msgspec.msgpack.encode(request))
+        content = msgspec.msgpack.encode(request)
+        forwarded = ForwardedRequest(type(request).__name__, content, current_caller.get())
         call = self.context.network.call(address, forwarded, FORWARD_TIMEOUT)
         body = await await_with_check(call, require_same_leader, TICK_SECONDS)
         return cast(Reply, get_reply_decoder(type(request)).decode(body))
@@ -162,8 +167,10 @@ class Coordinator:
         return self.blobs.server_set
 
     async def _declare_server_lost(self, request: api.DeclareServerLost) -> None:
-        if not await declare_unwitnessed_loss(self.context.metadata, self.blobs, request.node_id):
-            await self._register.declare_server_lost(request.node_id)
+        node_id = request.node_id
+        with log_change(request):
+            if not await declare_unwitnessed_loss(self.context.metadata, self.blobs, node_id):
+                await self._register.declare_server_lost(node_id)
 
     async def _handle_as_leader(self, request: Request[Any]) -> Any:
         if self._leader is None:
@@ -181,6 +188,7 @@ class Coordinator:
             self._term_start_error = ""
 
     async def _handle_forwarded_request(self, request: ForwardedRequest) -> bytes:
+        current_caller.set(request.caller)
         reply = await self._leader_router.dispatch_request(request.name, request.body, Access.NODE)
         return msgspec.msgpack.encode(reply)
 

@@ -11,7 +11,8 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
-from dualgap.coordinator.jobs.job_planning import write_initial_manifest
+from dualgap.coordinator.jobs.job_planning import read_stored_index, write_initial_manifest
+from dualgap.coordinator.state.change_log import log_change
 from dualgap.coordinator.state.root_writer import Transition
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import (
@@ -37,8 +38,13 @@ from dualgap.protocol.records import (
 )
 from dualgap.protocol.validation import validate_name, validate_options
 from dualgap.runtime.concurrency import run_blocking, start_shared_task
-from dualgap.schema.specification import FeatureSpecification, merge_specifications
+from dualgap.schema.specification import (
+    DEFAULT_LABEL_COLUMN,
+    FeatureSpecification,
+    merge_specifications,
+)
 from dualgap.storage.digests import Digest
+from dualgap.storage.weights import WeightIndex
 from dualgap.training.planning import compute_weight_sum
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import decode_response, encode_error
@@ -64,6 +70,13 @@ class OverlapCheck(NamedTuple):
 def _record_response(root: Root, request: api.Change[Any], kind: int, body: bytes) -> Root:
     names = request.list_changed_names()
     return transitions.record_response(root, request.request_id, kind, body, names)
+
+
+def _describe_target(index: WeightIndex) -> str:
+    """A format without named columns counts as having the default label column."""
+    columns = index.specification.hashing or index.specification.target_columns
+    label_column = columns.label_column if columns else DEFAULT_LABEL_COLUMN
+    return f"label_column={label_column!r} and loss={index.objective.loss!r}"
 
 
 def _find_equal_job(
@@ -118,16 +131,17 @@ class Operations:
                     )
             return decode_response(request, *response)
         transitions.require_recent_request(root, request)
-        try:
-            return await handler(request)
-        except InvalidInputError as error:
-            if self._term.is_error_transient(error):
-                raise UnavailableError(str(error)) from error
-            body = encode_error(error)
-            await self._writer.commit_change(
-                lambda root: _record_response(root, request, ERROR, body)
-            )
-            raise
+        with log_change(request):
+            try:
+                return await handler(request)
+            except InvalidInputError as error:
+                if self._term.is_error_transient(error):
+                    raise UnavailableError(str(error)) from error
+                body = encode_error(error)
+                await self._writer.commit_change(
+                    lambda root: _record_response(root, request, ERROR, body)
+                )
+                raise
 
     async def add_partitions(self, request: api.AddPartitions) -> None:
         validate_name("dataset", request.dataset)
@@ -204,6 +218,7 @@ class Operations:
                 request, lambda root: root, get_reply=lambda _: job_id
             )
             return await self._reader.read_job(root, job_id)
+        transitions.require_unprotected_model(root, options.model)
         transitions.require_idle_model(root, options.model)
         source = transitions.find_certified_version(root, options.model)
         source = source if options.warm_start else None
@@ -278,6 +293,12 @@ class Operations:
             request, lambda root: transitions.pin_version(root, *arguments), get_reply=get_reply
         )
         return get_reply(root)
+
+    async def configure_model(self, request: api.ConfigureModel) -> None:
+        arguments = request.model, request.is_protected, request.retained_count
+        await self._commit_request(
+            request, lambda root: transitions.configure_model(root, *arguments)
+        )
 
     async def delete_model(self, request: api.DeleteModel) -> None:
         await self._commit_request(
@@ -384,7 +405,38 @@ class Operations:
     ) -> Version:
         """Commit transition, and reply with the latest version of model."""
         get_reply = functools.partial(transitions.get_version, model=model, selector="latest")
+        if transitions.get_model(self._writer.root, model).is_protected:
+            if write_sequence is not None:  # Otherwise expired weights would count as missing.
+                transitions.validate_write_sequence(self._writer.root, write_sequence)
+            transition = await self._guard_target(transition, model)
         return get_reply(await self._commit_request(request, transition, write_sequence, get_reply))
+
+    async def _guard_target(self, transition: Transition, model: str) -> Transition:
+        """Refuse transition if the version that it publishes has another label or loss than model.
+
+        The result publishes only the checked version, because a job can change a source meanwhile.
+        """
+        root = self._writer.root
+        latest = transitions.get_version(root, model, "latest")
+        served = transitions.find_certified_version(root, model) or latest
+        checked = transitions.get_version(transition(root), model, "latest")
+        expected, actual = [
+            _describe_target((await read_stored_index(self._term, version))[1])
+            for version in (served, checked)
+        ]
+        if actual != expected:
+            raise ConflictError(
+                f"model {model!r} is protected and has {expected}, but the new version has "
+                f"{actual}; to replace it, run `dualgap model unprotect {model}`"
+            )
+
+        def publish_checked_version(root: Root) -> Root:
+            root = transition(root)
+            if transitions.get_version(root, model, "latest").weights != checked.weights:
+                raise UnavailableError("the source model changed during the promotion; retry")
+            return root
+
+        return publish_checked_version
 
     async def _commit_request(
         self,

@@ -9,6 +9,7 @@ from dualgap.protocol.records import (
     Dataset,
     Job,
     JobOptions,
+    ModelRecord,
     Partition,
     RoundRecord,
     Version,
@@ -287,6 +288,19 @@ class ListVersions(Request[tuple[Version, ...]], frozen=True):
     unreadable_version: int | None = None
 
 
+class ListModels(Request[dict[str, ModelRecord]], frozen=True):
+    """List those that have a version."""
+
+
+class ListRowHolders(Request[tuple[Version, ...]], frozen=True):
+    """Return the versions that retain the rows of a partition with one of these identities.
+
+    A version whose partitions cannot be read is included.
+    """
+
+    identities: tuple[str, ...]
+
+
 class PromoteVersion(Change[Version], frozen=True):
     model: str
     source_model: str
@@ -315,6 +329,17 @@ class PinVersion(Change[Version], frozen=True):
     model: str
     selector: str
     is_pinned: bool = True
+
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("model", self.model)]
+
+
+class ConfigureModel(Change[None], frozen=True):
+    """Set these fields of a ModelRecord. None leaves a field unchanged."""
+
+    model: str
+    is_protected: bool | None = None
+    retained_count: int | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("model", self.model)]

@@ -170,6 +170,8 @@ class Version(msgspec.Struct, frozen=True):
     dual is the best bound of the job so far, and dual_manifest holds the duals that attain it.
     weights is the index of the stored weights, which versions of release 0.1.0 lack.
     A version that was loaded from a file has an empty manifest. A job's candidate has version=0.
+    With is_weights_only, its rows and duals are released. Its manifest and plan remain readable,
+    because they list its partitions.
     """
 
     model: str
@@ -188,6 +190,12 @@ class Version(msgspec.Struct, frozen=True):
     certified: bool = False
     weights: Digest | None = None
     pinned: bool = False
+    is_weights_only: bool = False
+
+    @property
+    def state_manifest(self) -> Digest:
+        """The manifest if the rows and duals that it references are retained, or else empty."""
+        return "" if self.is_weights_only else self.manifest
 
 
 class RoundRecord(msgspec.Struct, frozen=True):
@@ -303,6 +311,7 @@ class ModelRecord(msgspec.Struct, frozen=True):
     Two fields answer retries. head_origin is the MODEL:SELECTOR that the last version was
     promoted from, or "file" if it was loaded. last_unpinned does not retain its version's blobs.
     has_deleted_job means that the model was deleted after its last job ended.
+    is_protected and retained_count are set by `model protect` and `model retain`.
     """
 
     next_version: int = 1
@@ -310,6 +319,8 @@ class ModelRecord(msgspec.Struct, frozen=True):
     head_origin: str = ""
     last_unpinned: Version | None = None
     has_deleted_job: bool = False
+    is_protected: bool = False
+    retained_count: int = 0
 
 
 class Root(msgspec.Struct, frozen=True):

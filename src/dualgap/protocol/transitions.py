@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from msgspec.structs import asdict, replace
@@ -13,6 +13,7 @@ from dualgap.errors import (
     ConflictError,
     ExpiredWriteSequenceError,
     ForgottenRequestError,
+    InvalidInputError,
     NotFoundError,
     StaleRequestError,
 )
@@ -33,6 +34,8 @@ from dualgap.storage.digests import Digest
 
 RETAINED_RECENT_VERSIONS = 3
 RETAINED_CERTIFIED_VERSIONS = 5
+# A week of hourly versions fits. Every round rewrites their records with the root.
+MAX_RETAINED_COUNT = 200
 SAMPLED_ROUND_COUNT = 500
 # About 400 responses without a result. Every round rewrites them with the root.
 RETAINED_RESPONSE_BYTES = 7000
@@ -146,6 +149,14 @@ def require_idle_model(root: Root, model: str) -> None:
             raise ConflictError(f"model {model!r} has the active job {job.options.job_id!r}")
 
 
+def require_unprotected_model(root: Root, model: str) -> None:
+    if get_model(root, model).is_protected:
+        raise ConflictError(
+            f"model {model!r} is protected, so it accepts only `promote` and `model load`; "
+            f"to train or delete it, run `dualgap model unprotect {model}`"
+        )
+
+
 def require_same_options(job: Job, options: JobOptions) -> None:
     # Release 0.1.0 stored its default gap like a given one, and no partition_digests.
     has_former_default = job.target_gap == NOMINAL_GAP and not job.partition_digests
@@ -160,6 +171,7 @@ def require_same_options(job: Job, options: JobOptions) -> None:
 
 
 def add_job(root: Root, job: Job) -> Root:
+    require_unprotected_model(root, job.options.model)
     require_idle_model(root, job.options.model)
     return replace(root, jobs=(*root.jobs, job))
 
@@ -354,9 +366,27 @@ def pin_version(root: Root, model: str, selector: str, is_pinned: bool) -> Root:
     )
 
 
+def configure_model(
+    root: Root, model: str, is_protected: bool | None = None, retained_count: int | None = None
+) -> Root:
+    """A protected model never has an active job. retained_count applies from the next version."""
+    record = get_model(root, model)
+    if is_protected:
+        require_idle_model(root, model)
+    get_version(root, model, "latest")  # Refuses an unknown model.
+    if is_protected is not None:
+        record = replace(record, is_protected=is_protected)
+    if retained_count is not None:
+        if not 0 <= retained_count <= MAX_RETAINED_COUNT:
+            raise InvalidInputError(f"count={retained_count} must be in [0, {MAX_RETAINED_COUNT}]")
+        record = replace(record, retained_count=retained_count)
+    return _set_model(root, model, record)
+
+
 def delete_model(root: Root, model: str, is_temporary: bool = False) -> Root:
     if model not in root.models and not was_deleted(root, ("model", model)):
         raise NotFoundError(f"model {model!r} has no version")
+    require_unprotected_model(root, model)
     require_idle_model(root, model)
     record = get_model(root, model)
     if pinned := [version.version for version in record.versions if version.pinned]:
@@ -420,13 +450,18 @@ def _store_version(root: Root, version: Version) -> Root:
     record = get_model(root, version.model)
     assert version.version in (record.next_version - 1, record.next_version)
     versions = [other for other in record.versions if other.version < version.version] + [version]
-    certified = [other for other in versions if other.certified]
-    retained = versions[-RETAINED_RECENT_VERSIONS:] + certified[-RETAINED_CERTIFIED_VERSIONS:]
-    retained += [other for other in versions if other.pinned]
-    record = ModelRecord(
-        version.version + 1,
-        tuple(filter(retained.__contains__, versions)),
-        last_unpinned=record.last_unpinned,
-        has_deleted_job=record.has_deleted_job,
-    )
+    retained = tuple(_apply_retention(versions, record.retained_count))
+    record = replace(record, next_version=version.version + 1, versions=retained, head_origin="")
     return _set_model(root, version.model, record)
+
+
+def _apply_retention(versions: list[Version], retained_count: int) -> Iterator[Version]:
+    certified = [version.version for version in reversed(versions) if version.certified]
+    recent = [version.version for version in versions[-RETAINED_RECENT_VERSIONS:]]
+    for version in versions:
+        if version.pinned or version.version in recent + certified[:RETAINED_CERTIFIED_VERSIONS]:
+            yield version
+        elif version.version in certified[:retained_count]:
+            # Until its weights are migrated, a version of release 0.1.0 needs its shards.
+            is_releasable = bool(version.manifest and version.weights)
+            yield replace(version, is_weights_only=is_releasable)

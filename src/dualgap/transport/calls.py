@@ -1,6 +1,7 @@
 """Typed remote calls, independent of the medium that carries them."""
 
 from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
 from enum import IntEnum
 from functools import cache
 from typing import Any, ClassVar, Generic, Protocol, TypeVar, get_args
@@ -17,6 +18,8 @@ Message = TypeVar("Message")
 Reply = TypeVar("Reply")
 # The query parameter that carries the cluster tag in an HTTP request.
 CLUSTER_PARAMETER = "cluster_tag"
+# The describe_peer of the connection whose request the current task serves.
+current_caller = ContextVar("current_caller", default="unknown")
 
 
 class Access(IntEnum):

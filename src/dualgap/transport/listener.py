@@ -12,7 +12,7 @@ import msgspec
 from dualgap.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dualgap.runtime.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
-from dualgap.transport.calls import Access, Router
+from dualgap.transport.calls import Access, Router, current_caller
 from dualgap.transport.connection import Connection, Endpoint
 from dualgap.transport.frames import (
     CANCEL,
@@ -26,7 +26,7 @@ from dualgap.transport.frames import (
 from dualgap.transport.messages import encode_error, serve_request_in_parts
 from dualgap.transport.peer_users import find_peer_user_id, is_trusted_user
 from dualgap.transport.tcp import TcpNetwork
-from dualgap.transport.tls import get_peer_access
+from dualgap.transport.tls import describe_peer, get_peer_access
 from dualgap.transport.versions import PROTOCOL_VERSION, READER_PROTOCOL_VERSION
 
 LISTEN_BACKLOG = 4096
@@ -46,13 +46,20 @@ class _IncomingConnection(Connection):
     acknowledgement_timeout = 60
 
     def __init__(
-        self, endpoint: Endpoint, router: Router, access: Access, tasks: TaskSet, version: int
+        self,
+        endpoint: Endpoint,
+        router: Router,
+        access: Access,
+        caller: str,
+        tasks: TaskSet,
+        version: int,
     ) -> None:
         is_reader = access is Access.READER
         max_message_size = MAX_READER_MESSAGE_SIZE if is_reader else MAX_MESSAGE_SIZE
         super().__init__(endpoint, max_message_size, version)
         self._router = router
         self._access = access
+        self._caller = caller
         self._tasks = tasks
         # For each running handler, by call id: whether the caller still awaits the response.
         self._is_awaited: dict[int, bool] = {}
@@ -82,6 +89,7 @@ class _IncomingConnection(Connection):
             self._tasks.start_task(self._serve_call(call_id, body))
 
     async def _serve_call(self, call_id: int, body: bytes | memoryview) -> None:
+        current_caller.set(self._caller)
         try:
             kind, parts = await serve_request_in_parts(
                 self._router, body, self._access, self._version
@@ -200,7 +208,7 @@ async def open_listener(
         if is_http:
             return create_http_protocol() if create_http_protocol and data[:1].isalpha() else None
         connection = _IncomingConnection(
-            network, router, get_peer_access(transport), tasks, version
+            network, router, get_peer_access(transport), describe_peer(transport), tasks, version
         )
         connections.add(connection)
         return connection

@@ -68,6 +68,17 @@ def get_peer_access(transport: asyncio.BaseTransport) -> Access:
     """Return the level that the certificate's organizational unit names; NODE without TLS."""
     if transport.get_extra_info("sslcontext") is None:
         return Access.NODE
+    unit = _get_peer_subject(transport).get("organizationalUnitName", "")
+    return Access.__members__.get(unit.upper(), Access.READER)
+
+
+def describe_peer(transport: asyncio.BaseTransport) -> str:
+    """Return the peer's IP address, after its certificate's common name if it has one."""
+    host = str((transport.get_extra_info("peername") or ["unknown"])[0])
+    name = _get_peer_subject(transport).get("commonName")
+    return f"{name} at {host}" if name else host
+
+
+def _get_peer_subject(transport: asyncio.BaseTransport) -> dict[str, str]:
     certificate = transport.get_extra_info("peercert") or {}
-    subject = dict(attribute for names in certificate.get("subject", ()) for attribute in names)
-    return Access.__members__.get(subject.get("organizationalUnitName", "").upper(), Access.READER)
+    return dict(attribute for names in certificate.get("subject", ()) for attribute in names)

@@ -1,24 +1,28 @@
 """Deletes the partitions that a selection names at the time of the commit."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import PurePath
 
 from dualgap.client.datasets.imports import find_dataset
 from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.files.locations import sort_naturally
-from dualgap.protocol.api import DeleteDataset
-from dualgap.protocol.records import Dataset, Partition
+from dualgap.protocol.api import DeleteDataset, ListRowHolders
+from dualgap.protocol.records import Dataset, Partition, Version
 
 
 @dataclass(frozen=True)
 class DeletionResult:
-    """If is_lost, the dataset was deleted without its record, so its partitions are unknown."""
+    """If is_lost, the dataset was deleted without its record, so its partitions are unknown.
+
+    holding_versions still retain the rows of a deleted partition.
+    """
 
     deleted: tuple[Partition, ...] = ()
     kept: tuple[Partition, ...] = ()
     is_lost: bool = False
+    holding_versions: tuple[Version, ...] = ()
 
 
 async def delete_partitions(
@@ -67,7 +71,10 @@ async def delete_partitions(
         return DeleteDataset(name, tuple(deleted), used_selectors)
 
     await (plan_deletion() if dry_run else connection.send_planned_change(plan_deletion))
-    return result
+    if not result.deleted:
+        return result
+    request = ListRowHolders(tuple(part.identity for part in result.deleted))
+    return replace(result, holding_versions=await connection.send_read(request))
 
 
 def select_partitions(dataset: Dataset, selector: str) -> list[Partition]:

@@ -58,6 +58,11 @@ async def audit_version(
     name = f"version {version.version} of model {model!r}"
     if not version.manifest:
         raise InvalidInputError(f"{name} was loaded from a file, and has no rows or duals to audit")
+    if version.is_weights_only:
+        raise InvalidInputError(
+            f"{name} cannot be audited: `model retain` has kept its weights, but not its rows and "
+            "duals; pin a version to keep those"
+        )
     runner = WorkerRunner(connection) if on_workers else LocalRunner(connection)
     try:
         async with connection.track_servers():
@@ -65,7 +70,7 @@ async def audit_version(
             mismatches, bounds = await _recompute_version(connection, runner, version)
     except (MissingBlobError, CollectedError) as error:
         retained = await connection.send_read(ListVersions(model))
-        if all(other.manifest != version.manifest for other in retained):
+        if all(other.state_manifest != version.manifest for other in retained):
             raise CollectedError(f"{name} is no longer retained") from error
         if _get_server_ids((await connection.get_status()).server_set) != server_ids:
             message = f"the servers changed during the audit of {name}; run it again"

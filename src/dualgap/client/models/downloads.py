@@ -38,6 +38,8 @@ async def download_model(
 async def read_trained_partitions(
     connection: Connection, version: Version
 ) -> tuple[Partition, ...]:
+    if not version.manifest:
+        return ()
     blobs = connection.blobs
     blobs.server_set = await connection.send_read(GetServerSet())
     with delay_forks():  # It imports Numba, which a ModelReader does not need.

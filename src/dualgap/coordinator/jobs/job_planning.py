@@ -44,14 +44,11 @@ async def write_initial_manifest(
     servers = term.membership.list_available_nodes("server").values()
     start, previous, previous_plan = None, None, None
     if source is not None:
-        if source.weights is None:
-            raise UnavailableError(
-                f"version {source.version} of model {source.model!r} is not migrated yet"
-            )
+        weights, index = await read_stored_index(term, source)
         async with _detect_lost_weights(term, source):
-            previous, previous_plan = await find_manifest(blobs, source.manifest) or (None, None)
-            index = await blobs.get_record(source.weights, WeightIndex, RECORD_TIMEOUT)
-        start = WarmStart(source.weights, index, previous_plan)
+            head = await find_manifest(blobs, source.state_manifest)
+        previous, previous_plan = head or (None, None)
+        start = WarmStart(weights, index, previous_plan)
     plan = await run_blocking(create_plan, options, datasets, len(servers), start)
     if bins := await estimate_missing_offset_bins(term, plan):
         plan = await run_blocking(create_plan, options, datasets, len(servers), start, bins)
@@ -84,6 +81,16 @@ async def write_initial_manifest(
         has_verified_sums=True,
     )
     return await blobs.put_record(manifest, write_sequence, RECORD_TIMEOUT), problem.target_gap
+
+
+async def read_stored_index(term: Term, version: Version) -> tuple[Digest, WeightIndex]:
+    """Return version.weights and its record."""
+    if (digest := version.weights) is None:
+        raise UnavailableError(
+            f"version {version.version} of model {version.model!r} is not migrated yet"
+        )
+    async with _detect_lost_weights(term, version):
+        return digest, await term.blobs.get_record(digest, WeightIndex, RECORD_TIMEOUT)
 
 
 @asynccontextmanager

@@ -65,7 +65,7 @@ async def create_job_runner(term: Term, job: Job) -> "JobRunner":
     if versions and not any(group.chain for group in groups):
         newest = max(versions, key=lambda version: version.committed_at)
         with contextlib.suppress(DualgapError):  # This job needs no blob of that version.
-            if previous := await find_manifest(term.blobs, newest.manifest):
+            if previous := await find_manifest(term.blobs, newest.state_manifest):
                 previous_table = await term.read_block_table(previous[1])
                 groups = table.inherit_groups(previous[0].groups, previous_table)
     return JobRunner(term, job, plan, manifest, table, [group for group in groups if group.chain])

@@ -10,6 +10,7 @@ from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.consensus.stored_record import read_root_copy
 from dualgap.coordinator.state.references import list_references
+from dualgap.coordinator.state.row_holders import RowHolderIndex
 from dualgap.errors import LostRecordError, MissingBlobError, NotFoundError, UnavailableError
 from dualgap.migrations.dataset_records import decode_dataset
 from dualgap.node.leader_link import list_registered_nodes
@@ -20,12 +21,15 @@ from dualgap.protocol.api import (
     GetVersion,
     ListDatasets,
     ListJobs,
+    ListModels,
+    ListRowHolders,
     ListVersions,
 )
 from dualgap.protocol.records import (
     Dataset,
     Job,
     JobArchive,
+    ModelRecord,
     Root,
     RoundHistory,
     RoundRecord,
@@ -53,6 +57,7 @@ class StateReader:
         self._register = register
         self._blobs = blobs
         self._prefetches = TaskSet()
+        self._row_holders = RowHolderIndex(blobs)
         self._records = {
             kind: TaskCache[Digest, Any](count) for kind, count in CACHED_RECORD_COUNTS.items()
         }
@@ -195,6 +200,13 @@ class StateReader:
             if version.version == request.unreadable_version:
                 await self.reject_lost_weights(version)
         return versions
+
+    async def list_models(self, request: ListModels) -> dict[str, ModelRecord]:
+        models = (await self.read_root()).models
+        return {name: model for name, model in models.items() if model.versions}
+
+    async def list_row_holders(self, request: ListRowHolders) -> tuple[Version, ...]:
+        return await self._row_holders.list_holders(await self.read_root(), request.identities)
 
     async def get_dataset(self, request: GetDataset) -> Dataset:
         return await self.read_dataset(await self.read_root(), request.dataset)

@@ -40,7 +40,13 @@ class StartingPlan(Dataset, frozen=True):
     starting_weights: Digest | None = None
 
 
-Record = Root | Dataset | BlockList | JobArchive | ManifestReferences | WeightIndex
+class PlanReference(msgspec.Struct, frozen=True):
+    """The manifest of a version with is_weights_only. It retains its plan, but not the rows."""
+
+    plan: Digest
+
+
+Record = Root | Dataset | BlockList | JobArchive | ManifestReferences | PlanReference | WeightIndex
 # Maps each referenced blob to its record type, or to None if it references no other blob.
 References = dict[Digest, type[Record] | None]
 RecordKey = tuple[Digest, type[Record]]
@@ -55,6 +61,8 @@ def list_references(record: Record) -> References:
             references = dict.fromkeys(record.datasets.values(), Dataset)
             references[record.job_archive] = JobArchive
             versions = [version for model in record.models.values() for version in model.versions]
+            # These come first, so that a job or a version that needs the rows replaces the type.
+            references.update((version.manifest, PlanReference) for version in versions)
             for job in record.jobs:
                 references[job.history] = None
                 references[job.head if job.is_active else None] = ManifestReferences
@@ -62,8 +70,11 @@ def list_references(record: Record) -> References:
                 versions += job.list_held_versions()
             for version in versions:
                 references[version.weights] = WeightIndex
-                for manifest in (version.manifest, version.dual_manifest):
-                    references[manifest] = ManifestReferences
+                if not version.is_weights_only:
+                    for manifest in (version.manifest, version.dual_manifest):
+                        references[manifest] = ManifestReferences
+        case PlanReference():
+            references = {record.plan: None}
         case WeightIndex():
             references = dict.fromkeys(record.parts)
         case StartingPlan():

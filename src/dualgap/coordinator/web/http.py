@@ -20,8 +20,9 @@ from dualgap.protocol.changes import commit_planned_change, identify_change
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.protocol.validation import parse_options
 from dualgap.protocol.views import describe_job, describe_job_status
-from dualgap.transport.calls import CLUSTER_PARAMETER, Access, Reply
+from dualgap.transport.calls import CLUSTER_PARAMETER, Access, Reply, current_caller
 from dualgap.transport.http import require_access
+from dualgap.transport.tls import describe_peer
 
 PROBE_TIMEOUT, MAX_PROBE_COUNT = 0.25, 3
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -127,6 +128,8 @@ class HttpApi:
         return await self._coordinator.reader.count_responses(api.CountResponses())
 
     async def _send_change(self, request: web.Request, change: api.Change[Reply]) -> Reply:
+        if request.transport is not None:
+            current_caller.set(describe_peer(request.transport))
         call_leader = self._coordinator.call_leader
         revision = _parse_count(request, "revision", "a result of GET /v1/revision")
         if revision is not None:
