@@ -206,7 +206,7 @@ def is_reply_correct(state, request, reply):
         case api.PromoteVersion():
             return reply.certified and reply == state.find_version(request.model, "latest")
         case api.ConfigureModel():
-            record = state.root.models[request.model]
+            record = transitions.get_model(state.root, request.model)
             has_count = request.retained_count in (None, record.retained_count)
             return has_count and request.is_protected in (None, record.is_protected)
         case api.DeleteModel():
