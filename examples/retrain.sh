@@ -38,7 +38,6 @@ columns=(--label-column clicked --numeric-columns price --ignore-columns request
 
 # Only the files that are new to a dataset are parsed and stored.
 dualgap import "${window[@]}" --dataset hourly-window --replace "${columns[@]}"
-dualgap import "$holdout" --dataset hourly-holdout --replace "${columns[@]}"
 
 # A repeated run attaches to its job, unless a file has changed.
 job_id=$("${run_state[@]}" job-id "hourly-$(basename "$holdout" .tsv)" hourly-window)
@@ -50,8 +49,9 @@ result=$(
 )
 version=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])' <<<"$result")
 
+# The file is scored as in serving, also in the first hour in which a column has values.
 metrics=$(
-  dualgap evaluate --dataset hourly-holdout --model hourly-staging --version "$version" \
+  dualgap evaluate "$holdout" --model hourly-staging --version "$version" \
     --calibration-bins 10 --json
 )
 python3 "$(dirname "$0")/release_gate.py" "$min_auc" <<<"$metrics"

@@ -104,6 +104,8 @@ def test_sliding_window_from_raw_logs_to_rollback(
 
     def retrain_model(hour_count, min_auc, exit_status=0):
         run_program(sys.executable, EXAMPLES / "write_logs.py", logs, str(hour_count))
+        for path in sorted(logs.glob("hour-*"))[:4]:  # Only the first holdout has devices.
+            path.write_text(re.sub(r"device-\d+", "", path.read_text()))
         run_program(EXAMPLES / "retrain.sh", logs, "4", str(min_auc), exit_status=exit_status)
 
     retrain_model(hour_count=5, min_auc=0.6)
