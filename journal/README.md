@@ -67,6 +67,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [hashing-trial.md](hashing-trial.md) | Hashing version 4 and the upgrade in hourly pipelines | Current. Two open finds are closed by changing-columns.md |
 | [hashing-conformance.md](hashing-conformance.md) | Checking hashing version 4 from its page alone | Current |
 | [changing-columns.md](changing-columns.md) | `--feature-columns`, and adding a column or a cross | Current |
+| [scale-trial.md](scale-trial.md) | Sparse models, the feature sketch and changing columns on running clusters | Current |
 | [scoring-without-weights.md](scoring-without-weights.md) | The layout of a scored file | Current |
 | [files-of-other-tools.md](files-of-other-tools.md) | Side files, and gaps of pyarrow's S3 client | Current |
 | [repeated-walks.md](repeated-walks.md) | Listing directories while files move | Current |

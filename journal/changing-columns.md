@@ -34,3 +34,4 @@ Importing the unchanged window again took 0.47 to 0.67 s in both cases. These ar
 ## Open
 
 - Comparing an older model with a holdout dataset that has gained a column needs the files.
+- The [trial](scale-trial.md) added two refusals for partitions with different columns, and lists their costs.
