@@ -1,17 +1,20 @@
 """A job without a cluster, which calls the solver as the nodes do. Tests and benchmarks use it."""
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from dualgap.rows.sparse_rows import Rows
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
+from dualgap.solver.feedback import FeedbackStep, create_feedback
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.matrix import BlockSelection
 from dualgap.solver.local.model import ModelPayloads
+from dualgap.solver.local.pass_runner import Clock
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
 from dualgap.solver.parameters import ShardStep, StepParameters, WorkerReport
@@ -89,6 +92,7 @@ class InProcessJob:
         if previous:
             duals.update((key, previous.head.duals[key]) for key in duals.keys() & previous.blocks)
         self.head: Version = Version(state, shards, duals, None)
+        self.feedback = create_feedback(problem, blocks)
         self.assign_blocks([[*assignment[0], *sorted(self._retired)], *assignment[1:]])
 
     def assign_blocks(self, assignment: Sequence[Sequence[int]]) -> None:
@@ -112,22 +116,35 @@ class InProcessJob:
         weights[list(self.problem.dense_features)] = [weight for _, weight in pairs]
         return weights, intercept
 
-    def run_round(self, absent: Collection[int] = (), slow: Collection[int] = ()) -> Round:
+    def restart_workers(self) -> None:
+        """Discard the last updates, as new processes with the same blocks would lack them."""
+        self._last_results, self.feedback = {}, replace(self.feedback, is_local=False)
+
+    def run_round(
+        self,
+        absent: Collection[int] = (),
+        slow: Collection[int] = (),
+        clocks: Mapping[int, Clock] | None = None,
+    ) -> Round:
         """Commit one round, unless it certifies its base. Slow workers have no time at all."""
         problem, base = self.problem, self.head
         sizes = [(worker, item.report.row_count) for worker, item in self._last_results.items()]
         workers = {worker for worker, keys in enumerate(self.assignment) if keys}
         parameters = plan_step(problem, base.state).scale_changes(sizes, workers)
         self._round_count += 1
-        steps = {
-            worker: step
-            for worker in range(len(self.assignment))
-            if worker not in absent and (step := self.create_input(worker, parameters)).selection
+        groups = {
+            worker: tuple(key for key in self.assignment[worker] if key not in self._retired)
+            for worker in sorted(workers)
         }
+        feedback = FeedbackStep(
+            problem, base.state, parameters, self.feedback.assign_blocks(groups)
+        )
+        steps = {key: self.create_input(key, feedback.create_parameters(key)) for key in groups}
+        steps = {key: step for key, step in steps.items() if step.selection and key not in absent}
 
         def run_worker(worker: int) -> StepResult:
             solver, step, last = self.solvers[worker], steps[worker], self._last_results.get(worker)
-            clock = (lambda: 1.0) if worker in slow else never_expire
+            clock = (lambda: 1.0) if worker in slow else (clocks or {}).get(worker, never_expire)
             if parameters.is_statistics:
                 return solver.compute_statistics(step, clock)
             solver.prepare_step(step, last)
@@ -145,8 +162,21 @@ class InProcessJob:
                 if decision := calibrate_intercept(problem, base.state, row_sums):
                     self.head = base._replace(state=decision.state, step=decision.step)
                 return Round(base, parameters, reports, bounds, gap, decision is None)
-        self._commit_results(parameters, steps, results)
+        self._commit_results(parameters, feedback, steps, results)
         return Round(base, parameters, reports, bounds, gap, False)
+
+    def evaluate_gap(self) -> float:
+        """Return the gap of the head, from an evaluation of all rows."""
+        problem, state = self.problem, self.head.state
+        parameters = plan_step(problem, state)
+        row_sums = [
+            solver.evaluate_blocks(step, never_expire).report.row_sums
+            for worker, solver in enumerate(self.solvers)
+            if (step := self.create_input(worker, parameters)).selection
+        ]
+        columns, _ = summarize_model(problem, state)
+        bounds = compute_bounds(problem, columns, np.sum(row_sums, axis=0).tolist())
+        return bounds.primal - max(self.best_dual, bounds.dual)
 
     def run_rounds(self, max_round_count: int) -> Iterator[Round]:
         """Yield rounds until one certifies its base. A job's count of rounds omits that one."""
@@ -172,6 +202,7 @@ class InProcessJob:
     def _commit_results(
         self,
         parameters: StepParameters,
+        feedback_step: FeedbackStep,
         steps: Mapping[int, StepInput],
         results: Mapping[int, StepResult],
     ) -> None:
@@ -192,16 +223,21 @@ class InProcessJob:
             for shard, total in zip(base.shards, totals, strict=True)
         ]
         fraction = compute_absent_fraction(problem, parameters, reports)
+        feedback, pending = feedback_step.add_reports(
+            {worker: result.report for worker, result in results.items()}
+        )
         reductions = [
-            shard.reduce_updates(sums, parameters.proximal, fraction) for shard, sums in pairs
+            shard.reduce_updates(sums, parameters.proximal, fraction, pending)
+            for shard, sums in pairs
         ]
         decision = decide_step(
-            problem, base.state, parameters, reports, reductions, not self._pending
+            problem, base.state, parameters, reports, reductions, not self._pending, pending
         )
         shards = self._threads.map_items(
             lambda pair: pair[0].apply_step(pair[1], parameters.proximal, decision.step), pairs
         )
         state = complete_step(problem, decision, [shard.summary for shard in shards])
+        self.feedback = replace(feedback, slope_terms=[shard.slope_terms for shard in shards])
         self._last_results = {} if parameters.is_statistics else dict(results)
         if state.is_model:
             duals = {key: values for key, values in duals.items() if key not in self._retired}

@@ -136,7 +136,7 @@ class ShardHost:
         write_seconds = self._context.get_monotonic_time() - start_time
         self._states.put_result(replace(request.shard, parts=parts, is_initial=False), state)
         sent_byte_count = self._context.network.sent_byte_count
-        return StoredShard(parts, state.summary, write_seconds, sent_byte_count)
+        return StoredShard(parts, state.summary, write_seconds, sent_byte_count, state.slope_terms)
 
     async def _get_state(self, reference: ShardReference) -> ShardState:
         state = await self._states.get_result(reference, lambda: self._read_state(reference))

@@ -63,7 +63,9 @@ class StagedUpdates:
         def compute_reduction() -> Reduction:
             sums = self.base.add_updates(self._sum_updates(set(request.included_workers)))
             self._updates, self._total = {}, None
-            reduction = self.base.reduce_updates(sums, request.proximal, request.absent_fraction)
+            reduction = self.base.reduce_updates(
+                sums, request.proximal, request.absent_fraction, request.pending
+            )
             return reduction, sums, request.proximal
 
         return await run_blocking(compute_reduction)

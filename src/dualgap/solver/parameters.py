@@ -126,6 +126,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     measures_gram: bool = False
     change_scale: float = 1.0
     resets_metric: bool = False
+    drift_shifts: bytes = b""
 
     @property
     def is_statistics(self) -> bool:
@@ -159,7 +160,8 @@ class WorkerReport(msgspec.Struct, frozen=True):
     dense_sums is the exact change of the dense block's sums. dense_matrix is the triangular factor
     of the added rows after STATISTICS, and otherwise that of measures_gram or resets_metric.
     slope_fraction is the fraction of its slopes that the pass added. After a REPAIR step, block_key
-    is that of one of the worker's blocks.
+    is that of one of the worker's blocks. frequent_sums has two float32 rows for the frequent
+    columns: the change of v, and S_kj / S_j.
     """
 
     row_count: int
@@ -172,6 +174,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     dense_matrix: bytes = b""
     slope_fraction: float = msgspec.field(default=1.0, name="slope_share")
     block_key: int | None = None
+    frequent_sums: bytes = b""
 
 
 class ShardReduction(NamedTuple):
@@ -189,13 +192,34 @@ class ShardReduction(NamedTuple):
     slack_cost: float = 0.0
 
 
+class SlopeTerms(msgspec.Struct, frozen=True):
+    """A shard's frequent columns in the next step. features is uint32, and padded with MISSING.
+
+    values has the float32 rows of compute_slope_terms.
+    """
+
+    features: bytes
+    values: bytes
+
+
+class PendingSlopes(msgspec.Struct, frozen=True):
+    """The part of v that a model omits; see feedback.py.
+
+    sparse has a float32 for each uint32 of features, and dense a float64 for each dense column.
+    """
+
+    features: bytes
+    sparse: bytes
+    dense: bytes
+
+
 class ShardStep(msgspec.Struct, frozen=True):
     """How the shards and the dense block get from the base to the next state.
 
     proximal is that of the next step, or None while the statistics are incomplete. absent_fraction
-    is the fraction of the row weight whose slopes were not added. resets_weights makes the step
-    that completes the statistics start from the constant model. intercept_change calibrates the
-    model.
+    is the fraction of the row weight whose slopes were not added, and applies to the columns that
+    pending lacks. resets_weights makes the step that completes the statistics start from the
+    constant model. intercept_change calibrates the model.
     """
 
     kind: StepKind
@@ -205,6 +229,7 @@ class ShardStep(msgspec.Struct, frozen=True):
     repair: DualRepair = DualRepair()
     resets_weights: bool = False
     intercept_change: float = 0.0
+    pending: PendingSlopes | None = None
 
 
 class ColumnSummary(NamedTuple):

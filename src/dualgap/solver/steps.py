@@ -55,6 +55,7 @@ from dualgap.solver.parameters import (
     DualRepair,
     PassMeasures,
     PassParameters,
+    PendingSlopes,
     ProximalParameters,
     ShardReduction,
     ShardStep,
@@ -222,12 +223,14 @@ def decide_step(
     reports: Sequence[WorkerReport],
     reductions: Sequence[ShardReduction],
     is_statistics_complete: bool,
+    pending: PendingSlopes | None = None,
 ) -> Decision:
+    """pending is that of ShardStep."""
     block = DenseBlock(problem, state.dense, state.proximal)
     dense = block.add_reports(reports, state.kind)
     absent_fraction = compute_absent_fraction(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
-    step = ShardStep(state.kind, state.proximal, absent_fraction=absent_fraction)
+    step = ShardStep(state.kind, state.proximal, absent_fraction=absent_fraction, pending=pending)
     if not np.isfinite(row_sums).all():
         raise NotCertifiedError(
             f"the objective is not finite (row sums={row_sums.tolist()}); "
@@ -250,8 +253,8 @@ def decide_step(
         is_warm = problem.is_warm and not step.resets_weights
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
     elif state.kind == StepKind.SOLVE:
-        columns = _sum_reductions([*reductions, block.reduce_updates(dense, absent_fraction)])
-        signals = _create_signals(problem, state, reports, columns, row_sums, absent_fraction)
+        columns = _sum_reductions([*reductions, block.reduce_updates(dense, step)])
+        signals = _create_signals(problem, state, reports, columns, row_sums)
         choice = update_controller(problem, state.controller, signals, thread_count)
         state = replace(state, row_residuals=(state.row_residuals[1], signals.residuals.row))
     elif sum(report.processed_row_count for report in reports) == problem.row_count:
@@ -358,7 +361,6 @@ def _create_signals(
     reports: Sequence[WorkerReport],
     columns: ShardReduction,
     row_sums: Floats,
-    absent_fraction: float,
 ) -> Signals:
     measures = PassMeasures(*map(math.fsum, zip(*(item.measures for item in reports), strict=True)))
     row_count = sum(report.processed_row_count for report in reports)
@@ -372,7 +374,6 @@ def _create_signals(
         max(0.0, measures.rounding_residual) / problem.weight_sum,
         _MIN_SIGNAL_FRACTION + measures.row_curvature / (max(1, row_count) * count_passes(problem)),
         row_count / problem.row_count,
-        absent_fraction,
         columns.margin_norm,
         columns.slack_cost / problem.weight_sum if problem.l1 and not conjugate else math.inf,
         estimate_objective(problem, state, row_sums) if row_count == problem.row_count else None,

@@ -15,6 +15,7 @@ from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
+from dualgap.solver.method.frequent_columns import count_frequent_columns
 from dualgap.solver.parameters import IntegerRepair
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard.state import PARTS, create_shard_state, decode_shard_state
@@ -43,12 +44,14 @@ def load_kernels() -> None:
             duals = np.asarray(result.duals)
         else:
             solver.evaluate_blocks(step, never_expire)
+            shifts = bytes(4 * count_frequent_columns(problem))
+            step = step._replace(parameters=replace(parameters, drift_shifts=shifts))
             solver.prepare_step(step, None)
             result = solver.encode_updates(solver.solve_step(step, None, 0, never_expire))
         total = shard.create_update_sum()
         total.add_update(result.updates[0], 1)
         sums = shard.add_updates(total)
-        reduction = shard.reduce_updates(sums, parameters.proximal, 0.0)
+        reduction = shard.reduce_updates(sums, parameters.proximal, 0.0, None)
         decision = decide_step(problem, state, parameters, [result.report], [reduction], True)
         shard = shard.apply_step(sums, parameters.proximal, decision.step)
         state = complete_step(problem, decision, [shard.summary])

@@ -8,9 +8,11 @@ from dualgap.errors import InternalError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId
 from dualgap.solver.parameters import (
     ColumnSummary,
+    PendingSlopes,
     ProximalParameters,
     ShardReduction,
     ShardStep,
+    SlopeTerms,
     StepParameters,
     WorkerReport,
 )
@@ -43,6 +45,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     """Leader to worker: load rows and committed duals in the background, for later attempts.
 
     If it lacks the memory, it releases all except owned_block_ids, or raises MemoryFullError.
+    It keeps its last updates for active_plans, whose jobs are running or suspended.
     """
 
     attempt_id: AttemptId
@@ -51,6 +54,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     blocks: tuple[Block, ...]
     groups: tuple[DualGroup, ...]
     owned_block_ids: tuple[int, ...] = ()
+    active_plans: tuple[Digest, ...] = ()
 
 
 class ShardReference(msgspec.Struct, frozen=True, array_like=True):
@@ -176,6 +180,7 @@ class SumUpdates(Request[ShardReduction], frozen=True):
     included_workers: tuple[str, ...]
     proximal: ProximalParameters
     absent_fraction: float = msgspec.field(name="absent_share")
+    pending: PendingSlopes | None = None
 
 
 class StoredShard(msgspec.Struct, frozen=True):
@@ -183,6 +188,7 @@ class StoredShard(msgspec.Struct, frozen=True):
     summary: ColumnSummary | None
     write_seconds: float
     sent_byte_count: int
+    slope_terms: SlopeTerms | None = None
 
 
 class ApplyStep(Request[StoredShard], frozen=True):

@@ -37,6 +37,8 @@ from dualgap.worker.shard_exchange import ShardExchange
 
 # Bounds the time to reload a block's duals, and the disk space that a version retains.
 MAX_CHAIN_LENGTH = 12
+# The results of a job's recent steps, by the next round and the state of their staged duals.
+RecentResults = dict[tuple[int, Digest | None], StepResult]
 
 
 class WorkerJob:
@@ -48,15 +50,14 @@ class WorkerJob:
         exchange: ShardExchange,
         plan: Digest,
         problem: Problem,
+        results: RecentResults,
     ) -> None:
-        self.plan = plan
+        self.plan, self._results = plan, results
         self._context, self._blobs, self._store, self._exchange = context, blobs, store, exchange
         self._problem = problem
         self._blocks: dict[int, Block] = {}
         self._selection = Selection([], {})
         self._finished: tuple[RunAttempt, Sequence[bytes]] | None = None
-        # The result of a recent step, by the next round and the state of its staged duals.
-        self._results: dict[tuple[int, Digest | None], StepResult] = {}
         self._sending_seconds = 0.0
         self._preparation = TaskSet()
 
@@ -200,7 +201,8 @@ class WorkerJob:
             result = scan_blocks(step, control.create_clock(0.0))
         else:
             keys = {(request.round, group.state) for group in request.groups}
-            self._results = {key: item for key, item in self._results.items() if key in keys}
+            for key in self._results.keys() - keys:
+                self._results.pop(key, None)
             last = next(iter(self._results.values()), None)
             solver.prepare_step(step, last)
             timer.end_phase("decode")

@@ -32,7 +32,7 @@ from dualgap.training.messages import (
 )
 from dualgap.worker.attempt_control import AttemptControl
 from dualgap.worker.free_memory import trim_heap
-from dualgap.worker.job import WorkerJob
+from dualgap.worker.job import RecentResults, WorkerJob
 from dualgap.worker.operations import add_operation_handlers
 from dualgap.worker.row_store import RowStore
 from dualgap.worker.shard_exchange import ShardExchange
@@ -56,6 +56,8 @@ class Worker:
         self._exchange = ShardExchange(context)
         self._job: WorkerJob | None = None
         self._job_lock = asyncio.Lock()
+        # By the plans of the running and of the suspended jobs.
+        self._results: dict[Digest, RecentResults] = {}
         self._tasks = TaskSet()
         self._retention_seconds = ROW_RETENTION_SECONDS if caches_blocks else 0.0
         self._use_time = 0.0
@@ -97,7 +99,7 @@ class Worker:
     async def _release_idle_rows(self) -> None:
         while True:
             await self._link.wait_until_idle()
-            self._job = None
+            self._job, self._results = None, {}
             if self._store.blocks and get_loop_time() - self._use_time >= self._retention_seconds:
                 self._exchange = ShardExchange(self._context)
                 await self._discard_rows(lambda _: True)
@@ -136,6 +138,8 @@ class Worker:
                 await self._store.release_blocks(
                     lambda key: key not in keys, request.problem.dense_features
                 )
+                plans = request.plan, *request.active_plans
+                self._results = {plan: self._results.get(plan, {}) for plan in plans}
                 self._job = WorkerJob(
                     self._context,
                     self.blobs,
@@ -143,6 +147,7 @@ class Worker:
                     self._exchange,
                     request.plan,
                     request.problem,
+                    self._results[request.plan],
                 )
             self._load_id = max(self._load_id, request.attempt_id)
             return self._job

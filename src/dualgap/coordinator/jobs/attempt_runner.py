@@ -21,6 +21,7 @@ from dualgap.scheduling.timing import Timing, count_quorum, extrapolate_seconds
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.storage.digests import Digest
 from dualgap.training.attempt import Attempt
+from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import (
     Phase,
     ReviseAttempt,
@@ -41,7 +42,15 @@ def may_omit_rows(request: RunAttempt) -> bool:
 
 
 class AttemptRunner:
-    def __init__(self, term: Term, workers: WorkerPool, shards: ShardPool, timing: Timing) -> None:
+    def __init__(
+        self,
+        term: Term,
+        workers: WorkerPool,
+        shards: ShardPool,
+        timing: Timing,
+        feedback: JobFeedback,
+    ) -> None:
+        self._feedback = feedback
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
 
     async def run_phase(
@@ -93,6 +102,9 @@ class AttemptRunner:
             time_limit_seconds=time_limit,
             timeout=timing.get_transfer_timeout(),
         )
+        if not request.is_evaluation:
+            blocks = {pool.workers[worker_id]: owned_blocks[worker_id] for worker_id in groups}
+            self._feedback.start_attempt(pool.manifest, request.parameters, blocks)
         attempt = Attempt(request, groups)
         attempt.selected_ids, attempt.wait_seconds = selected_ids, get_time() - wait_start_time
         with TaskSet() as tasks:
@@ -132,6 +144,8 @@ class AttemptRunner:
             groups=attempt.groups[worker_id],
             selected_block_ids=attempt.selected_ids.get(worker_id),
         )
+        if request.phase == "pass":
+            request = replace(request, parameters=self._feedback.create_parameters(worker))
         reply: WorkerResult | TransferFailure | None = None
         try:
             while reply is None:

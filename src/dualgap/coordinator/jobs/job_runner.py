@@ -37,6 +37,7 @@ from dualgap.training import measurements
 from dualgap.training.attempt import Attempt
 from dualgap.training.block_table import BlockTable
 from dualgap.training.evaluation import Evaluation
+from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.manifest import DualGroup, Manifest, Plan, create_weight_index, replace_groups
 from dualgap.training.messages import ApplyStep, Phase, SumUpdates
 from dualgap.training.planning import find_class_mismatch
@@ -91,7 +92,12 @@ class JobRunner:
         )
         self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._timing)
         self._shards = ShardPool(term, self._timing, plan.problem)
-        self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
+        self._feedback = term.open_feedback(
+            job.options.job_id, JobFeedback(manifest.plan, plan.problem, table.current_count)
+        )
+        self._attempts = AttemptRunner(
+            term, self.workers, self._shards, self._timing, self._feedback
+        )
         self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
         self._commit_seconds = 0.0
         # When the round becomes overdue. No measurement shortens the timeouts of the first one.
@@ -254,10 +260,11 @@ class JobRunner:
             )
             pending_ids.difference_update(*(result.evaluated_block_ids for result in results))
         absent_fraction = compute_absent_fraction(self._problem, parameters, reports)
+        slopes = self._feedback.add_reports(attempt)
         reductions = await self._shards.call_shards(
             attempt,
             lambda shard: SumUpdates(
-                attempt_id, shard, included, parameters.proximal, absent_fraction
+                attempt_id, shard, included, parameters.proximal, absent_fraction, slopes
             ),
         )
         decision = await self._run_algebra(
@@ -268,6 +275,7 @@ class JobRunner:
             reports,
             reductions,
             not pending_ids,
+            slopes,
         )
         timer.end_phase("sum")
         timeout = self._timing.get_transfer_timeout()
@@ -284,13 +292,15 @@ class JobRunner:
         if parameters.is_statistics and not pending_ids:
             groups = self._table.remove_retired_blocks(groups)
         state = complete_step(self._problem, decision, [shard.summary for shard in stored])
-        return replace(
+        manifest = replace(
             self._create_manifest(Decision(state, decision.step)),
             groups=groups,
             shards=tuple(shard.parts for shard in stored),
             included_workers=included,
             pending_block_ids=tuple(sorted(pending_ids)) or None,
         )
+        self._feedback.record_step(manifest, [shard.slope_terms for shard in stored])
+        return manifest
 
     def _create_manifest(self, decision: Decision) -> Manifest:
         """Return the successor of the head, with the same duals and shards."""

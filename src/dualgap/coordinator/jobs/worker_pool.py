@@ -357,6 +357,7 @@ class WorkerPool:
             self.table.get_encoded_blocks(block_ids),
             self.group_index.select_groups(block_ids),
             self.scheduler.list_owned_blocks(worker.node_id),
+            tuple(feedback.plan for feedback in self._term.job_feedback.values()),
         )
         byte_count = int(self.table.byte_counts[block_ids].sum())
         timeout = LOAD_TIMEOUT_DEADLINES * self._timing.get_deadline_seconds()

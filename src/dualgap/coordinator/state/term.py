@@ -25,6 +25,7 @@ from dualgap.runtime.tasks import TaskCache
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.storage.blob_client import BlobClient
 from dualgap.training.block_table import BlockTable, create_block_table, join_block_tables
+from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.manifest import Plan
 
 logger = logging.getLogger(__name__)
@@ -90,12 +91,23 @@ class Term:
         self.worker_history = WorkerHistory()
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
+        self.job_feedback: dict[str, JobFeedback] = {}
         self._id_counter = 0
 
     def create_id(self) -> tuple[int, int]:
         """Return an id that is larger than every id of this and of earlier leaders."""
         self._id_counter += 1
         return self.writer.root.epoch, self._id_counter
+
+    def open_feedback(self, job_id: str, initial: JobFeedback) -> JobFeedback:
+        """Return the feedback that the job had in this term with the same plan, or else initial."""
+        active_ids = {job.options.job_id for job in self.writer.root.jobs if job.is_active}
+        kept = {key: item for key, item in self.job_feedback.items() if key in active_ids}
+        if job_id not in kept or kept[job_id].plan != initial.plan:
+            kept[job_id] = initial
+        self.job_feedback = kept
+        kept[job_id].resume_job()
+        return kept[job_id]
 
     async def confirm_leadership(self) -> None:
         """Raise UnavailableError if another leader's term began before this call."""

@@ -27,9 +27,6 @@ _MIN_NONZEROS_PER_ROUND, _ROW_COST_IN_NONZEROS, _MAX_PASS_COUNT = 1_000_000, 20,
 _DENSE_PEAK_FRACTION, _MIN_DENSE_ACCELERATION = 0.12, 0.3
 # The local momentum has half of its value after this many steps, and the anchor's at this fraction.
 _MOMENTUM_DELAY, _MOMENTUM_HESSIAN_FRACTION = 1.5, 0.1
-# The first pass may omit this fraction of the target gap. At this absent_fraction, the momentum is
-# 0.
-_MAX_OMITTED_GAP_FRACTION, _MAX_ABSENT_FRACTION = 0.03, 0.2
 # Slack is held once it costs about this fraction of the target gap, and F is this much larger at
 # most.
 _SLACK_FRACTION, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.48, 10.0, 10.0
@@ -91,7 +88,8 @@ def update_controller(
 ) -> Choice:
     row, feature, _ = signals.residuals
     gap, error = row + feature, row + signals.movement
-    safeguard = observe_progress(problem, controller.safeguard, gap, error, row)
+    omits_rows = signals.processed_fraction < 1
+    safeguard = observe_progress(problem, controller.safeguard, gap, error, row, omits_rows)
     cost = max(signals.slack_cost, row / _MAX_HOLD_RESIDUAL_RATIO)
     hold_fraction = min(1.0, _SLACK_FRACTION * problem.target_gap / cost) ** _HOLD_EXPONENT
     change = rho.compute_scale_change(problem, safeguard, signals, hold_fraction)
@@ -114,7 +112,7 @@ def update_controller(
         descent,
         min_error,
         signals.margin_norm,
-        _choose_local_momentum(problem, controller, safeguard, signals),
+        _choose_local_momentum(problem, controller, step),
         refine_precision(problem, controller.precision, gap, error, signals.rounding_residual),
         safeguard,
         min_objective,
@@ -127,22 +125,11 @@ def count_passes(problem: Problem) -> int:
     return min(_MAX_PASS_COUNT, max(1, _MIN_NONZEROS_PER_ROUND // cost))
 
 
-def _choose_local_momentum(
-    problem: Problem, controller: Controller, safeguard: Safeguard, signals: Signals
-) -> float:
-    """The first pass moves each worker's part of v the most, and an omitted part would remain as
-    that worker's error. A momentum of -1 equalizes the changes, so the worker catches up.
-
-    Any other momentum would continue an absence, that correction or a descent as a disagreement.
-    """
-    step = safeguard.step_count
-    omitted = signals.absent_fraction * signals.dual_movement
-    if step == 1 and omitted > _MAX_OMITTED_GAP_FRACTION * problem.target_gap:
-        return -1.0
-    if controller.local_momentum < 0 or controller.descent.fraction:
+def _choose_local_momentum(problem: Problem, controller: Controller, step_count: int) -> float:
+    """A momentum would continue a descent as a disagreement."""
+    if controller.descent.fraction:
         return 0.0
-    fraction = max(0.0, 1 - signals.absent_fraction / _MAX_ABSENT_FRACTION)
-    return fraction * Tuning(problem).local_momentum * step / (step + _MOMENTUM_DELAY)
+    return Tuning(problem).local_momentum * step_count / (step_count + _MOMENTUM_DELAY)
 
 
 def _choose_settings(

@@ -14,6 +14,8 @@ from dualgap.errors import NotCertifiedError
 from dualgap.solver.problem import Problem
 
 _MIN_PROGRESS, _ACCELERATION_DECAY = 0.9, 0.7
+# Each fall of the error to this fraction of its value before a stall reverts one decay.
+_RECOVERY_RATIO = 0.25
 # A short stall lasts a constant number of steps plus a fraction of the steps so far.
 _STALL_TIMEOUT, _STALL_TIMEOUT_FRACTION = 8.0, 0.1
 # A job has diverged if F exceeds these multiples of its error and of its gap.
@@ -33,7 +35,9 @@ class Safeguard(msgspec.Struct, frozen=True):
     """gap and error are the values at their last progress, which is a fall to _MIN_PROGRESS.
 
     gap_step is the step of the gap's last progress, and progress_step that of either value or of
-    the last stall. acceleration is 1 until the first stall. has_diverged is about the last step.
+    the last stall. acceleration is 1 until the first stall, and rises again once the error is below
+    recovery_error. has_diverged is about the last step. omission_step is the last step whose pass
+    omitted rows.
     """
 
     acceleration: float = 1.0
@@ -43,6 +47,8 @@ class Safeguard(msgspec.Struct, frozen=True):
     error: float = math.inf
     progress_step: int = 0
     has_diverged: bool = False
+    recovery_error: float = 0.0
+    omission_step: int = 0
 
     @property
     def step_fraction(self) -> float:
@@ -52,10 +58,17 @@ class Safeguard(msgspec.Struct, frozen=True):
 
 
 def observe_progress(
-    problem: Problem, state: Safeguard, gap: float, error: float, row_residual: float
+    problem: Problem,
+    state: Safeguard,
+    gap: float,
+    error: float,
+    row_residual: float,
+    omits_rows: bool = False,
 ) -> Safeguard:
     """error estimates the distance from the solution, which can fall while the gap is flat."""
     step, gap = state.step_count + 1, max(gap, error, _MIN_GAP_FRACTION * problem.target_gap)
+    if omits_rows:
+        state = replace(state, omission_step=step)
     if step == 1 and problem.method != "anchored":
         # The starting duals match the starting weights, and a step has no length without rho.
         # Both estimates can therefore be about 0, and no later gap would count as progress.
@@ -65,6 +78,7 @@ def observe_progress(
         _DIVERGENCE_GAP_FRACTION * min(state.gap, problem.constant_loss),
         problem.target_gap,
     )
+    recovery_error = _RECOVERY_RATIO * min(error, state.error)
     state = replace(state, step_count=step, has_diverged=row_residual > max_residual)
     if gap < _MIN_PROGRESS * state.gap:
         state = replace(state, gap=gap, gap_step=step, progress_step=step)
@@ -74,6 +88,12 @@ def observe_progress(
     if state.has_diverged or step - state.progress_step > timeout:
         acceleration = _ACCELERATION_DECAY * state.acceleration
         state = replace(state, acceleration=acceleration, error=error, progress_step=step)
+        # Without a recent omission the cause is in the rows, and the oscillation would return.
+        is_transient = state.omission_step > max(0, step - timeout)
+        state = replace(state, recovery_error=is_transient * recovery_error)
+    elif error < state.recovery_error:
+        acceleration = min(1.0, state.acceleration / _ACCELERATION_DECAY)
+        state = replace(state, acceleration=acceleration, recovery_error=_RECOVERY_RATIO * error)
     if step - state.gap_step > FAILURE_TIMEOUT + state.gap_step:
         raise StalledJobError(
             f"the gap has made no progress toward {problem.target_gap:g} for "

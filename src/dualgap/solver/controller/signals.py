@@ -26,7 +26,6 @@ class Signals(NamedTuple):
     rounding_residual: float
     row_curvature: float
     processed_fraction: float
-    absent_fraction: float
     margin_norm: float
     slack_cost: float
     objective: float | None

@@ -31,7 +31,7 @@ from dualgap.solver.dense.algebra import (
 )
 from dualgap.solver.dense.tolerances import MERGED_FACTOR_COUNT, compute_tolerances
 from dualgap.solver.kernels.arrays import Floats, Integers
-from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
+from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, DUAL_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.limb_tables import LimbTable
 from dualgap.solver.method.anchor import (
     ANCHOR_ROW_COUNT,
@@ -117,6 +117,15 @@ def decode_sums(problem: Problem, state: DenseState) -> ColumnSums:
     return create_dense_sums(problem, limbs)
 
 
+def decode_changes(problem: Problem, reports: Sequence[WorkerReport]) -> Floats:
+    """Return a row with each report's change of v in a SOLVE or a REPAIR step."""
+    limbs = np.frombuffer(b"".join(report.dense_sums for report in reports), np.int64)
+    high, low = limbs.reshape(len(reports), DUAL_LIMB_COUNT, problem.dense_count).swapaxes(0, 1)
+    value_scales, fraction_scales = np.array(problem.scales.dense).reshape(-1, 2).T
+    changes: Floats = (low / np.maximum(1.0, fraction_scales) + high) / value_scales
+    return changes * problem.scales.dual_unit
+
+
 def create_dense_state(
     problem: Problem, weights: Floats | None, previous: DenseState | None
 ) -> DenseState:
@@ -181,17 +190,18 @@ class DenseBlock:
             state = replace(state, factor=factor.tobytes())
         return replace(state, sums=limbs.tobytes())
 
-    def solve_block(self, updated: DenseState, absent_fraction: float) -> tuple[Floats, Floats]:
+    def solve_block(self, updated: DenseState, step: ShardStep) -> tuple[Floats, Floats]:
         """Return z for the sums of updated, and its subgradient. See anchor.solve_columns."""
         dual_aggregate = decode_sums(self.problem, updated).compute_dual_aggregate()
-        if absent_fraction:
-            dual_aggregate -= absent_fraction * multiply_vector(
-                self._factor.T.copy(), self._compute_drift()
-            )
+        if step.pending is not None:
+            dual_aggregate -= decode_vector(step.pending.dense)
+        elif step.absent_fraction:
+            residual = multiply_vector(self._factor.T.copy(), self._compute_drift())
+            dual_aggregate -= step.absent_fraction * residual
         return self._solve_problem(dual_aggregate)
 
-    def reduce_updates(self, updated: DenseState, absent_fraction: float) -> ShardReduction:
-        solution, _ = self.solve_block(updated, absent_fraction)
+    def reduce_updates(self, updated: DenseState, step: ShardStep) -> ShardReduction:
+        solution, _ = self.solve_block(updated, step)
         change = self._rho_root @ (solution - self.anchor[SOLUTION])
         return ShardReduction(
             margin_norm=float(np.sqrt(self._hessians) @ (abs(solution) * (self._l1 > 0))),
@@ -211,7 +221,7 @@ class DenseBlock:
             anchor, change = create_anchor(weights), np.zeros_like(change)
             subgradient = self._l2 * weights + self._l1 * np.sign(weights)
         elif step.kind == StepKind.SOLVE:
-            weights, subgradient = self.solve_block(updated, step.absent_fraction)
+            weights, subgradient = self.solve_block(updated, step)
             anchor = move_dense_anchor(step.rule, anchor, weights)
         weights[: self.intercept_count] += step.intercept_change
         arrays = weights, anchor, subgradient, change

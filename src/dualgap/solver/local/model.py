@@ -29,6 +29,13 @@ from dualgap.solver.local.coordinate_pass import RECORD_TYPE
 from dualgap.solver.local.matrix import LocalMatrix
 from dualgap.solver.local.scans import SparseSums
 from dualgap.solver.method.columns import compute_column
+from dualgap.solver.method.frequent_columns import (
+    count_frequent_columns,
+    encode_singles,
+    find_frequent_ranks,
+    select_columns,
+    shift_drifts,
+)
 from dualgap.solver.method.model_payloads import ShardModel, decode_columns, decode_model
 from dualgap.solver.problem import Problem
 
@@ -94,6 +101,18 @@ class ShardLists:
         return self._dense_count + sum(map(len, self.numbers)) == len(features)
 
 
+class _FrequentColumns(NamedTuple):
+    """A shard's frequent columns that the worker has. indices are their elements in a feedback
+    vector, and slot_indices those of the slots."""
+
+    indices: Integers
+    numbers: Indices
+    ranks: Integers
+    scales: Singles
+    slot_indices: Integers
+    slots: Indices
+
+
 class _Columns(NamedTuple):
     """A shard's columns, as of payload. The ranks follow the order of the ShardLists."""
 
@@ -102,6 +121,7 @@ class _Columns(NamedTuple):
     ranks: Indices
     slot_ranks: Indices
     scales: Singles
+    frequent: _FrequentColumns
 
 
 class LocalModel:
@@ -126,6 +146,7 @@ class LocalModel:
         self.pass_inputs: object = None
         self._columns: dict[int, _Columns] = {}
         self._applied: tuple[object, ...] = ()
+        self._frequent_models: dict[int, ShardModel] = {}
 
     def get_weights(self, problem: Problem, payloads: Sequence[ModelPayloads]) -> Floats:
         """Return the sparse_weights of a Scan."""
@@ -170,18 +191,16 @@ class LocalModel:
         """
 
         def apply_payload(shard: int) -> None:
-            columns = self._get_columns(shard, payloads[shard].columns)
+            columns = self._get_columns(problem, shard, payloads[shard].columns)
             model = decode_model(payloads[shard].model)
             if not len(model.weight_indices) == len(model.drift_indices) == columns.column_count:
                 raise ValueError(f"the model of shard {shard} is for other columns")
+            self._frequent_models[shard] = select_columns(model, columns.frequent.ranks)
             changes = np.zeros(columns.column_count)
             if last_updates and model.proximal.local_momentum:
                 binary, valued = decode_tables(last_updates[shard])
                 changes[binary.indices] = binary.limbs[0]
-                value_scale, fraction_scale = problem.scales.sparse
-                changes[valued.indices] += (
-                    valued.limbs[0] + valued.limbs[1] / max(1.0, fraction_scale)
-                ) / value_scale
+                changes[valued.indices] += _combine_limbs(problem, valued.limbs)
             arrays = self._lists.numbers[shard], columns.ranks, columns.scales, square_sums
             unit = change_scale * problem.scales.dual_unit
             _set_records(model, *arrays, changes, unit, self.records)
@@ -191,6 +210,28 @@ class LocalModel:
         self.add_new_features()
         self._matrix.threads.map_items(apply_payload, range(self.shard_count))
         self._applied = tuple(payloads)
+
+    def shift_drifts(self, shifts: Floats, square_sums: Floats) -> None:
+        """After apply_payloads, set the frequent columns' records from shifted drifts alone."""
+        self.pass_inputs = None
+        for shard, columns in self._columns.items():
+            indices, numbers, _, scales, _, _ = columns.frequent
+            model = shift_drifts(self._frequent_models[shard], scales, shifts[indices])
+            ranks, changes = np.arange(len(numbers), dtype=np.uint32), np.zeros(len(numbers))
+            _set_records(model, numbers, ranks, scales, square_sums, changes, 0.0, self.records)
+
+    def encode_frequent_sums(
+        self, problem: Problem, square_sums: Floats, valued_sums: Integers
+    ) -> bytes:
+        """Return WorkerReport.frequent_sums for the changes since apply_payloads."""
+        shards = (columns.frequent for columns in self._columns.values())
+        indices, numbers, _, scales, slot_indices, slots = map(np.hstack, zip(*shards, strict=True))
+        sums = np.zeros((2, self.shard_count * count_frequent_columns(problem)))
+        sums[0, indices] = self.records["change"][numbers]
+        sums[0, slot_indices] += _combine_limbs(problem, valued_sums[slots].T)
+        sums[0] *= problem.scales.dual_unit
+        sums[1, indices] = np.minimum(1.0, square_sums[numbers] / scales[0])
+        return encode_singles(sums)
 
     def encode_updates(self, valued_sums: Integers) -> list[bytes]:
         """Encode the changes of the records and of the slots since apply_payloads."""
@@ -231,7 +272,7 @@ class LocalModel:
     def matches_numbering(self) -> bool:
         return self._lists.matches_numbering() and self._slots.matches_numbering()
 
-    def _get_columns(self, shard: int, payload: Buffer) -> _Columns:
+    def _get_columns(self, problem: Problem, shard: int, payload: Buffer) -> _Columns:
         cached = self._columns.get(shard)
         if cached is None or cached.payload is not payload:
             positions, scales = decode_columns(payload)
@@ -239,9 +280,33 @@ class LocalModel:
                 find_ranks(item.positions[shard], positions) for item in (self._lists, self._slots)
             )
             local_scales = scales.take(ranks, axis=1, mode="clip") if len(positions) else scales
-            cached = _Columns(payload, len(positions), ranks, slot_ranks, local_scales)
+            frequent = self._find_frequent_columns(problem, shard, positions, scales)
+            cached = _Columns(payload, len(positions), ranks, slot_ranks, local_scales, frequent)
             self._columns[shard] = cached
         return cached
+
+    def _find_frequent_columns(
+        self, problem: Problem, shard: int, positions: Indices, scales: Singles
+    ) -> _FrequentColumns:
+        def find_numbers(lists: ShardLists) -> tuple[Integers, Indices]:
+            entries = find_ranks(positions[ranks], lists.positions[shard])
+            found = np.flatnonzero(entries != MISSING)
+            return found, lists.numbers[shard][entries[found]]
+
+        count = count_frequent_columns(problem)
+        ranks, start = find_frequent_ranks(scales, count), shard * count
+        (found, numbers), (found_slots, slots) = map(find_numbers, (self._lists, self._slots))
+        own_scales = scales.take(ranks[found], axis=1)
+        return _FrequentColumns(
+            start + found, numbers, ranks[found], own_scales, start + found_slots, slots
+        )
+
+
+def _combine_limbs(problem: Problem, limbs: Sequence[Integers] | Integers) -> Floats:
+    """Return the valued part of a change of v, in units of dual_unit."""
+    value_scale, fraction_scale = problem.scales.sparse
+    changes: Floats = (limbs[0] + limbs[1] / max(1.0, fraction_scale)) / value_scale
+    return changes
 
 
 @compile_kernel()

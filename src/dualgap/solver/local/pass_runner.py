@@ -29,8 +29,6 @@ Clock = Callable[[], float]
 _MIN_RUN_COUNT = 8192
 # A kernel call processes at least this many rows, which repays the call, and at most this many.
 MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 512, 65_536, 32
-# A late pass adds its slopes at most this many times faster, or duals would reach their limits.
-_MAX_SLOPE_RATE = 2.0
 # A worker whose rows lag its clock ends earlier, because it also sends its update more slowly.
 _LAG_FACTOR = 1.5
 _MAX_REVISIT_COUNT = 16
@@ -94,11 +92,7 @@ class PassRunner:
         self.progress = 0.0
 
     def visit_rows(self, runs: Integers, run_length: int, clock: Clock) -> tuple[int, int]:
-        """Visit runs until all are done or the time is up. Return the numbers of runs and rows.
-
-        The slopes of all workers cancel only if each is added completely. So in the first pass, the
-        progress follows the rows or the time, whichever is further, up to _MAX_SLOPE_RATE.
-        """
+        """Visit runs until all are done or the time is up. Return the numbers of runs and rows."""
         is_first_visit, thread_count = self.progress == 0, len(self._states)
         call_size = choose_call_size(len(runs) * run_length, thread_count) // run_length
         settings = self._settings._replace(run_length=run_length)
@@ -109,9 +103,7 @@ class PassRunner:
                 elapsed = clock()
                 if is_first_visit:
                     elapsed += _LAG_FACTOR * max(0.0, elapsed - fraction)
-                    self.progress = min(
-                        1.0, max(before, fraction, min(_MAX_SLOPE_RATE * fraction, elapsed))
-                    )
+                    self.progress = fraction
                 yield runs[start : start + call_size], before, self.progress - before
                 if elapsed >= 1:
                     return

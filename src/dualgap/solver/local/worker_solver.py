@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.errors import InternalError
-from dualgap.solver.dense.block import create_dense_sums, decode_matrix, decode_vector
+from dualgap.solver.dense.block import decode_changes, decode_matrix, decode_vector
 from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
@@ -27,6 +27,7 @@ from dualgap.solver.local.pass_runner import (
     create_sparse_state,
     list_runs,
 )
+from dualgap.solver.method.frequent_columns import decode_singles
 from dualgap.solver.parameters import PassMeasures, StepKind, StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 
@@ -192,6 +193,8 @@ class WorkerSolver:
         """
         updates, scale = last.updates if last else None, step.parameters.change_scale
         self.apply_model(step.problem, step.payloads, step.selection, updates, scale)
+        if shifts := step.parameters.drift_shifts:
+            self._model.shift_drifts(decode_singles(shifts), self._square_sums)
 
     def apply_model(
         self,
@@ -264,6 +267,7 @@ class WorkerSolver:
             factor,
             runner.progress,
             step.selection[0].key if settings.is_repair else None,
+            self._model.encode_frequent_sums(problem, self._square_sums, shared.valued_sums),
         )
         self._valued_sums = shared.valued_sums
         return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
@@ -317,10 +321,7 @@ class WorkerSolver:
         )
         transform, slopes = decode_matrix(dense.transform), decode_vector(dense.drift)
         if last is not None:
-            limbs = np.frombuffer(last.report.dense_sums, np.int64).reshape(
-                DUAL_LIMB_COUNT, len(slopes)
-            )
-            change = transform @ create_dense_sums(problem, limbs).compute_dual_aggregate()
+            change = transform @ decode_changes(problem, [last.report])[0]
             slopes -= dense.momentum * gain * step.parameters.change_scale * change
         factor = step.parameters.proximal.dense_gain_factor
         scales = np.array(problem.scales.dense).reshape(-1, 2)

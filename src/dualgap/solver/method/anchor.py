@@ -6,7 +6,7 @@ Audits replay it, so it uses only IEEE arithmetic.
 import numpy as np
 
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Floats, Singles
+from dualgap.solver.kernels.arrays import Floats, Integers, Singles
 from dualgap.solver.method.columns import compute_column
 from dualgap.solver.method.penalty import apply_soft_threshold
 from dualgap.solver.parameters import AnchorRule, ProximalParameters
@@ -30,13 +30,16 @@ def solve_columns(
     base_aggregate: Floats,
     dual_aggregate: Floats,
     absent_fraction: float,
+    pending_indices: Integers,
+    pending_slopes: Floats,
 ) -> Floats:
     """Return z for the new v. scales has the rows S_j and M_j.
 
     Each worker cancels its part of the residual that the step began with. That of an absent worker
-    is omitted, because dividing it by a small rho_j would move a frequent feature far.
+    is omitted, because dividing it by a small rho_j would move a frequent feature far. The
+    columns of the ascending pending_indices omit pending_slopes in place of that estimate.
     """
-    solution = np.empty(len(dual_aggregate))
+    solution, entry = np.empty(len(dual_aggregate)), 0
     for index in range(len(dual_aggregate)):
         column = compute_column(proximal, scales[0, index], scales[1, index])
         pull, previous = column.rho * anchor[CENTER, index], anchor[SOLUTION, index]
@@ -45,7 +48,10 @@ def solve_columns(
             residual = apply_soft_threshold(residual, column.l1)
         else:
             residual -= np.copysign(column.l1, previous)
-        point = dual_aggregate[index] + pull - absent_fraction * residual
+        omitted = absent_fraction * residual
+        if entry < len(pending_indices) and pending_indices[entry] == index:
+            omitted, entry = pending_slopes[entry], entry + 1
+        point = dual_aggregate[index] + pull - omitted
         solution[index] = apply_soft_threshold(point, column.l1) / column.strength
     return solution
 

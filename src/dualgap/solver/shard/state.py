@@ -36,6 +36,12 @@ from dualgap.solver.method.anchor import (
     solve_columns,
 )
 from dualgap.solver.method.column_sums import ColumnSums
+from dualgap.solver.method.frequent_columns import (
+    count_frequent_columns,
+    create_slope_terms,
+    decode_singles,
+    find_frequent_ranks,
+)
 from dualgap.solver.method.model_payloads import (
     ShardColumns,
     ShardModel,
@@ -49,9 +55,11 @@ from dualgap.solver.method.model_payloads import (
 )
 from dualgap.solver.parameters import (
     ColumnSummary,
+    PendingSlopes,
     ProximalParameters,
     ShardReduction,
     ShardStep,
+    SlopeTerms,
     StepKind,
 )
 from dualgap.solver.problem import Problem
@@ -81,6 +89,7 @@ class ShardState:
     job's starting model, and afterwards columns lists the columns of sums.
 
     parts has the first parts of the stored form, and at least the two that workers read.
+    frequent_ranks and slope_terms are not stored: only a model that apply_step returns has them.
     """
 
     index: int
@@ -90,6 +99,8 @@ class ShardState:
     anchor: PackedAnchor
     summary: ColumnSummary | None
     parts: tuple[Buffer, ...]
+    frequent_ranks: Integers | None = None
+    slope_terms: SlopeTerms | None = None
 
     def encode_part(self, part: int) -> Buffer:
         if part < len(self.parts):
@@ -130,8 +141,13 @@ class ShardState:
         )
 
     def reduce_updates(
-        self, sums: ColumnSums, proximal: ProximalParameters, absent_fraction: float
+        self,
+        sums: ColumnSums,
+        proximal: ProximalParameters,
+        absent_fraction: float,
+        pending: PendingSlopes | None,
     ) -> ShardReduction:
+        """absent_fraction and pending are those of ShardStep."""
         if self.summary is None:
             columns = create_columns(sums.binary.indices, *sums.compute_square_sums())
             weights = self._select_weights(columns.positions)
@@ -139,9 +155,11 @@ class ShardState:
                 *measure_columns(proximal, columns.scales, create_anchor(weights), weights)
             )
         totals = np.zeros(len(ShardReduction._fields))
-        for _, scales, anchor, base_aggregate, dual_aggregate in self._split_columns(sums):
+        for _, scales, anchor, base_aggregate, aggregate, slopes in self._split_columns(
+            sums, pending
+        ):
             solution = solve_columns(
-                proximal, scales, anchor, base_aggregate, dual_aggregate, absent_fraction
+                proximal, scales, anchor, base_aggregate, aggregate, absent_fraction, *slopes
             )
             totals += measure_columns(proximal, scales, anchor, solution)
         return ShardReduction(*totals.tolist())
@@ -156,20 +174,32 @@ class ShardState:
         count = len(base.weights)
         model = ShardModel(step.proximal, np.empty(count, np.int64), np.empty(count, np.int64))
         weights, packed = np.empty(count), np.empty_like(base.anchor)
-        for part, scales, anchor, base_aggregate, dual_aggregate in base._split_columns(sums):
+        chunks = base._split_columns(sums, step.pending)
+        for part, scales, anchor, base_aggregate, aggregate, slopes in chunks:
             solution = base.weights[part]
             if step.kind == StepKind.SOLVE:
                 solution = solve_columns(
-                    proximal, scales, anchor, base_aggregate, dual_aggregate, step.absent_fraction
+                    proximal,
+                    scales,
+                    anchor,
+                    base_aggregate,
+                    aggregate,
+                    step.absent_fraction,
+                    *slopes,
                 )
                 anchor = move_anchor(step.rule, proximal, step.proximal, scales, anchor, solution)
             model.weight_indices[part], model.drift_indices[part], weights[part] = quantize_model(
-                step.proximal, scales, solution, anchor[CENTER], dual_aggregate, base_aggregate
+                step.proximal, scales, solution, anchor[CENTER], aggregate, base_aggregate
             )
             packed[:, part] = _pack_anchor(anchor, weights[part])
         summary = summarize_columns(sums, step.repair, weights)
         parts = encode_model(model), base.parts[COLUMNS_PART]
-        return ShardState(self.index, sums, base.columns, weights, packed, summary, parts)
+        if (ranks := base.frequent_ranks) is None:
+            ranks = find_frequent_ranks(base.columns.scales, count_frequent_columns(sums.problem))
+        terms = create_slope_terms(sums.problem, self.index, base.columns, model, ranks)
+        return ShardState(
+            self.index, sums, base.columns, weights, packed, summary, parts, ranks, terms
+        )
 
     def _start_model(self, sums: ColumnSums, resets_weights: bool) -> "ShardState":
         """Return the starting weights on the complete sums. Only COLUMNS_PART is valid."""
@@ -188,23 +218,27 @@ class ShardState:
         return weights
 
     def _split_columns(
-        self, sums: ColumnSums
-    ) -> Iterator[tuple[slice, Singles, Floats, Floats, Floats]]:
-        """Yield ranges of columns, with their scales, anchor, and v of this state and of sums."""
-        base_aggregate, dual_aggregate = (
+        self, sums: ColumnSums, pending: PendingSlopes | None
+    ) -> Iterator[tuple[slice, Singles, Floats, Floats, Floats, tuple[Integers, Floats]]]:
+        """Yield ranges of columns, with their scales, anchor, v of this state and of sums, and the
+        offsets and values of their pending slopes."""
+        base_aggregate, aggregate = (
             self.sums.compute_dual_aggregate(),
             sums.compute_dual_aggregate(),
         )
-        for start in range(0, len(dual_aggregate), _CHUNK_SIZE):
+        ranks, slopes = np.zeros(0, np.int64), np.zeros(0)
+        if pending is not None:
+            features = np.frombuffer(pending.features, np.uint32)
+            positions, shards = np.divmod(features, sums.problem.shard_count)
+            ranks = self.columns.positions.searchsorted(positions[shards == self.index])
+            slopes = decode_singles(pending.sparse)[shards == self.index]
+        for start in range(0, len(aggregate), _CHUNK_SIZE):
             part = slice(start, start + _CHUNK_SIZE)
             anchor = _unpack_anchor(self.anchor[:, part], self.weights[part])
-            yield (
-                part,
-                self.columns.scales[:, part].copy(),
-                anchor,
-                base_aggregate[part],
-                dual_aggregate[part],
-            )
+            first, last = ranks.searchsorted([part.start, part.stop])
+            scales, own = self.columns.scales[:, part].copy(), slice(first, last)
+            vectors = base_aggregate[part], aggregate[part]
+            yield part, scales, anchor, *vectors, (ranks[own] - start, slopes[own])
 
 
 def create_shard_sums(problem: Problem, binary: LimbTable, valued: LimbTable) -> ColumnSums:
@@ -242,7 +276,8 @@ def create_shard_state(
 def continue_shard_state(problem: Problem, previous: ShardState) -> ShardState:
     """Return the first state of a job with keeps_sums. Its model has the payloads of previous."""
     sums, parts = previous.sums._replace(problem=problem), previous.parts[:WEIGHTS_PART]
-    return replace(previous, sums=sums, anchor=previous.anchor[:0, :0], summary=None, parts=parts)
+    columns, weights, anchor = previous.columns, previous.weights, previous.anchor[:0, :0]
+    return ShardState(previous.index, sums, columns, weights, anchor, None, parts)
 
 
 def decode_shard_state(problem: Problem, index: int, parts: Sequence[Buffer]) -> ShardState:

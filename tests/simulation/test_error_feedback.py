@@ -1,0 +1,101 @@
+"""The error feedback on a simulated cluster, whose checker audits every committed round."""
+
+import asyncio
+
+import pytest
+
+from dualgap.coordinator.jobs.job_runner import JobRunner
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from dualgap.solver.local.worker_solver import WorkerSolver
+from dualgap.training.attempt import Attempt
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+
+CONSTANTS = {
+    "training.planning.MIN_SHARD_FEATURES": 4,
+    "solver.method.frequent_columns.FREQUENT_COUNT": 6,
+    "solver.controller.rules._MAX_PASS_COUNT": 1,
+}
+INTERRUPTED_ROUND, ROUND_COUNT = 4, 9
+
+
+async def restart_leader(simulation):
+    (machine,) = simulation.cluster.list_leaders()
+    machine.begin_outage(loses_power=False)
+    machine.end_outage()
+
+
+async def suspend_job(simulation):
+    options = JobOptions("urgent", "other", ("window",), gap=0.1, priority=1)
+    await simulation.client.send_change(api.SubmitJob(options))
+
+
+def run_job(monkeypatch, omitted_rounds, interrupt_job=None):
+    """Return the job's committed steps, and for each worker's pass whether it had drift shifts and
+    the worker's last update, both by round."""
+    accept_report, run_round = Attempt.accept_report, JobRunner._run_round
+    prepare_step, steps, passes, blocked_runners = WorkerSolver.prepare_step, {}, {}, []
+    current_round = [None]
+
+    async def record_round(runner, *arguments):
+        is_observed, manifest = runner.job.options.job_id == "job", runner.workers.manifest
+        current_round[0] = manifest.round + 1 if is_observed else None
+        if is_observed:
+            steps[manifest.round] = manifest.step
+        if interrupt_job and manifest.round == INTERRUPTED_ROUND and not blocked_runners:
+            blocked_runners.append(runner)
+            await asyncio.Event().wait()
+        await run_round(runner, *arguments)
+
+    def omit_report(attempt, worker_id, result):
+        is_pass = attempt.request.phase == "pass" and current_round[0] in omitted_rounds
+        if is_pass and worker_id == min(attempt.groups):
+            return False
+        return accept_report(attempt, worker_id, result)
+
+    def record_pass(solver, step, last):
+        inputs = bool(step.parameters.drift_shifts), last is not None
+        passes.setdefault(current_round[0], []).append(inputs)
+        prepare_step(solver, step, last)
+
+    monkeypatch.setattr(JobRunner, "_run_round", record_round)
+    monkeypatch.setattr(Attempt, "accept_report", omit_report)
+    monkeypatch.setattr(WorkerSolver, "prepare_step", record_pass)
+    simulation = Simulation(Scenario(0, activities=(), constants=CONSTANTS))
+    states = simulation.history.states
+
+    async def submit_job():
+        await wait_until(lambda: states[-1].datasets)
+        options = JobOptions("job", "model", ("window",), gap=1e-12, max_rounds=ROUND_COUNT)
+        await simulation.client.send_change(api.SubmitJob(options))
+        if interrupt_job:
+            await wait_until(lambda: blocked_runners)
+            await interrupt_job(simulation)
+        await wait_until(lambda: not states[-1].find_job("job").is_active)
+        assert states[-1].find_job("job").round_count == ROUND_COUNT
+
+    simulation.run_scenario(submit_job)
+    return steps, passes
+
+
+def list_pending_rounds(steps):
+    return [number for number, step in steps.items() if step and step.pending is not None]
+
+
+def test_omitted_slopes_are_pending_and_added_in_the_next_pass(monkeypatch):
+    steps, passes = run_job(monkeypatch, {4})
+    assert list_pending_rounds(steps) == [4]
+    assert [number for number, inputs in passes.items() if inputs[0][0]] == [5, 6]
+
+
+@pytest.mark.parametrize("omitted_rounds", [set(), {4, 5}], ids=["complete", "omitted"])
+def test_suspended_job_keeps_its_feedback_and_the_last_updates(monkeypatch, omitted_rounds):
+    steps, passes = run_job(monkeypatch, omitted_rounds, suspend_job)
+    assert list_pending_rounds(steps) == sorted(omitted_rounds)
+    assert passes[5].count((True, True)) == len(passes[5]) - bool(omitted_rounds) > 0
+
+
+def test_new_leader_has_feedback_from_its_second_round(monkeypatch):
+    steps, _ = run_job(monkeypatch, {4, 5, 7}, restart_leader)
+    assert list_pending_rounds(steps) == [4, 7] and steps[5].absent_fraction > 0
