@@ -161,7 +161,8 @@ class WorkerReport(msgspec.Struct, frozen=True):
     of the added rows after STATISTICS, and otherwise that of measures_gram or resets_metric.
     slope_fraction is the fraction of its slopes that the pass added. After a REPAIR step, block_key
     is that of one of the worker's blocks. frequent_sums has two float32 rows for the frequent
-    columns: the change of v, and S_kj / S_j.
+    columns: the change of v, and S_kj / S_j. constant_loss_sum is the constant model's loss on the
+    rows that a warm start's statistics added.
     """
 
     row_count: int
@@ -175,6 +176,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     slope_fraction: float = msgspec.field(default=1.0, name="slope_share")
     block_key: int | None = None
     frequent_sums: bytes = b""
+    constant_loss_sum: float = 0.0
 
 
 class ShardReduction(NamedTuple):

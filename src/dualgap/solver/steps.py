@@ -84,8 +84,8 @@ class SolverState(msgspec.Struct, frozen=True):
 
     kind, proximal and passes are of the next step, and next_repair_step is the first step count at
     which it may be a REPAIR. sparse_summary covers all shards. row_residuals has the last two F.
-    starting_sums are the row sums of the statistics so far, and thread_count the largest number
-    of threads in one of their steps.
+    starting_sums and constant_loss_sum add up the reports of the statistics so far, and
+    thread_count is the largest number of threads in one of their steps.
     """
 
     kind: StepKind
@@ -100,6 +100,7 @@ class SolverState(msgspec.Struct, frozen=True):
     repair: DenseRepair = DenseRepair()
     next_repair_step: int = 0
     metric: MetricSchedule = MetricSchedule()
+    constant_loss_sum: float = 0.0
 
     @property
     def is_model(self) -> bool:
@@ -239,8 +240,14 @@ def decide_step(
     choice, thread_count = None, sum(report.thread_count for report in reports)
     if state.kind == StepKind.STATISTICS:
         row_sums += state.starting_sums
+        loss_sum = state.constant_loss_sum + sum(report.constant_loss_sum for report in reports)
         thread_count = max(state.thread_count, thread_count)
-        state = replace(state, starting_sums=tuple(row_sums.tolist()), thread_count=thread_count)
+        state = replace(
+            state,
+            starting_sums=tuple(row_sums.tolist()),
+            thread_count=thread_count,
+            constant_loss_sum=loss_sum,
+        )
         if not is_statistics_complete:
             return Decision(replace(state, dense=dense), replace(step, proximal=None))
         row_count = sum(report.processed_row_count for report in reports)
@@ -248,7 +255,9 @@ def decide_step(
             dense = set_tolerances(problem, dense, reports)
         elif problem.solution_norms is not None:
             state = replace(state, metric=MetricSchedule(is_inherited=True))
-        max_loss = _MAX_STARTING_LOSS_RATIO * problem.constant_loss * row_sums[WEIGHT_SUM]
+        # On rows of one class, the constant model's loss can be 0.
+        loss_sum = max(loss_sum, problem.constant_loss * row_sums[WEIGHT_SUM])
+        max_loss = _MAX_STARTING_LOSS_RATIO * loss_sum
         step = replace(step, resets_weights=problem.is_warm and bool(row_sums[LOSS_SUM] > max_loss))
         is_warm = problem.is_warm and not step.resets_weights
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)

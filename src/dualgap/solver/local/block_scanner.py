@@ -45,6 +45,7 @@ class Statistics(NamedTuple):
     dense_sums: Integers
     factor: Floats
     row_sums: Floats
+    constant_loss_sum: float
 
 
 class BlockScanner:
@@ -117,7 +118,14 @@ class BlockScanner:
         scales, size, shift = problem.scales, problem.dense_count, problem.starting_margin_shift
         dense_scales = np.array(scales.dense).reshape(-1, 2)
         settings = StatisticsSettings(
-            dual_factor, float(quantum), shift, scales.sparse, scales.squares, dense_scales
+            dual_factor,
+            float(quantum),
+            shift,
+            scales.sparse,
+            scales.squares,
+            dense_scales,
+            problem.is_warm,
+            problem.constant_margin,
         )
         binary, valued = map(self._create_private_sums, sums)
         dense_sums = [np.zeros((VALUED_LIMB_COUNT, size), np.int64) for _ in binary]
@@ -130,8 +138,10 @@ class BlockScanner:
         block_count, row_sums = self._scan_blocks(add_rows, clock)
         sums.binary[:PRIVATE_COUNT] += binary.sum(axis=0)
         sums.valued[:PRIVATE_COUNT] += valued.sum(axis=0)
-        total = sum(row_sums, np.zeros(SUM_COUNT))
-        return block_count, Statistics(np.sum(dense_sums, axis=0), compute_factor(*factors), total)
+        total, factor = sum(row_sums, np.zeros(SUM_COUNT + 1)), compute_factor(*factors)
+        return block_count, Statistics(
+            np.sum(dense_sums, axis=0), factor, total[:SUM_COUNT], float(total[SUM_COUNT])
+        )
 
     def _create_private_sums(self, sums: NDArray[Any]) -> NDArray[Any]:
         return np.zeros((self._thread_count, *sums[:PRIVATE_COUNT].shape), sums.dtype)

@@ -22,6 +22,7 @@ from dualgap.solver.kernels.fixed_point import (
 from dualgap.solver.kernels.intrinsics import add_element
 from dualgap.solver.local.batches import (
     ADDRESS,
+    BASE_MARGIN,
     BATCH_SIZE,
     DUAL,
     DUAL_SCALE,
@@ -41,7 +42,12 @@ from dualgap.solver.local.batches import (
     sum_dense_products,
 )
 from dualgap.solver.local.matrix import PRIVATE_COUNT, RowTable, read_entries
-from dualgap.solver.method.losses import SQUARED, compute_derivatives, compute_dual_slack
+from dualgap.solver.method.losses import (
+    SQUARED,
+    compute_derivatives,
+    compute_dual_slack,
+    compute_loss,
+)
 from dualgap.solver.parameters import DualRepair
 
 # The dual of a row that no job has seen.
@@ -65,7 +71,7 @@ class Scan(NamedTuple):
 
 class StatisticsSettings(NamedTuple):
     """A stored dual is multiplied by dual_factor, and a new one is a multiple of quantum.
-    It fits the row's margin plus margin_shift.
+    It fits the row's margin plus margin_shift. With is_warm, the constant model is evaluated too.
 
     dense_scales has the ProductScales of each dense column.
     """
@@ -76,6 +82,8 @@ class StatisticsSettings(NamedTuple):
     scales: ProductScales
     square_scales: ProductScales
     dense_scales: Floats
+    is_warm: bool
+    constant_margin: float
 
 
 class SparseSums(NamedTuple):
@@ -188,10 +196,10 @@ def add_statistics(
 ) -> Floats:
     """Make duals feasible, deriving unset ones from the model, and add the rows to every sum.
 
-    Return the row sums.
+    Return the row sums, followed by the loss of the constant model.
     """
     rows, row_count, batch, dense = _start_scan(scan)
-    settings, row_sums = scan.settings, np.zeros(SUM_COUNT)
+    settings, row_sums = scan.settings, np.zeros(SUM_COUNT + 1)
     for start in range(0, row_count, BATCH_SIZE):
         size = min(BATCH_SIZE, row_count - start)
         _load_margins(scan, rows, start, size, duals, batch, dense)
@@ -202,6 +210,10 @@ def add_statistics(
         _add_dense_sums(statistics.dense_scales, size, batch, dense, dense_sums)
         if scan.sign > 0:
             add_row_sums(settings, DualRepair(1.0, 0.0, 0.0), size, batch, row_sums)
+            for index in range(size if statistics.is_warm else 0):
+                margin = batch[BASE_MARGIN + index] + statistics.constant_margin
+                loss = compute_loss(settings.loss, margin, batch[LABEL + index])
+                row_sums[SUM_COUNT] += batch[WEIGHT + index] * loss
             _add_weighted_rows(batch, WEIGHT, size, dense, factor)
     return row_sums
 

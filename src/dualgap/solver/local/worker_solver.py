@@ -175,6 +175,7 @@ class WorkerSolver:
             thread_count=self._count_threads(len(duals)),
             dense_sums=statistics.dense_sums.tobytes(),
             dense_matrix=statistics.factor.tobytes(),
+            constant_loss_sum=statistics.constant_loss_sum,
         )
         updates = self._get_model(problem).encode_statistics(sums)
         return StepResult(report, count, duals[: first_rows[count]], updates)
