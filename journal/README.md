@@ -9,7 +9,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 
 | File | Subject | Status |
 |---|---|---|
-| [method.md](method.md) | One controller for real and generated data | Current |
+| [method.md](method.md) | One controller for real and generated data | Current, except for absent workers |
+| [error-feedback.md](error-feedback.md) | Rounds with slow, absent and lost workers, and after suspensions | Current |
 | [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current |
 | [exchange-formats.md](exchange-formats.md) | Shards, payloads, duals and certificates around the new row engine, with work packages | Decided, not yet built |
 | [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |
