@@ -23,6 +23,7 @@ from benchmarks.packed_blocks.solver import Step
 from dualgap.model.objective import Objective
 from dualgap.rows.blocks import decode_block, encode_block
 from dualgap.rows.summary import merge_summaries, summarize_rows
+from dualgap.solver.feedback import create_feedback
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.matrix import BlockSelection
@@ -127,7 +128,7 @@ def main() -> None:
     (solver,), keys = job.solvers, list(range(len(blocks)))
     job.head.duals.update((key, np.full(blocks[key].row_count, -(2**62))) for key in keys)
     job.assignment, job._pending = [keys], set(keys)
-    job.blocks = dict.fromkeys(keys)
+    job.blocks, job.feedback = dict.fromkeys(keys), create_feedback(problem, keys)
     del partitions, stored
     with measure_cpu_time(times, "number and pack", summary.row_count):
         for start in range(0, len(keys), 20):

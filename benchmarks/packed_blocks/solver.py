@@ -98,6 +98,9 @@ class Step:
             self._compute_factor(),
             1.0,
             None,
+            solver._model.encode_frequent_sums(
+                self.step.problem, solver._square_sums, solver._valued_sums
+            ),
         )
         return StepResult(report, len(self.step.selection), self.duals)
 
