@@ -136,3 +136,26 @@ def test_retained_weights_outlast_their_rows(cluster, directory, client, run_com
     assert np.array_equal(client.download_model("release").weights, expected_weights)
     assert client.train_model("release", "hours", warm_start=True, **OPTIONS).certified
     assert client.audit_version("release").is_match
+
+
+def test_deletion_names_versions_with_another_import_of_the_file(client, run_command):
+    rows = [f"{index % 2},{index % 3 // 2},user-{index}\n" for index in range(300)]
+    Path("other.csv").write_text("click,sale,user\n" + "".join(rows[200:]))
+    for model, row_count in ("shorter", 100), ("grown", 200):
+        Path("hour.csv").write_text("click,sale,user\n" + "".join(rows[:row_count]))
+        run_command("import hour.csv --dataset erased --label-column click --ignore-columns sale")
+        client.train_model(model, "erased", **OPTIONS)
+    Path("copy.csv").write_text(Path("hour.csv").read_text())
+    for name in "copy", "other":
+        run_command(
+            f"import {name}.csv --dataset {name} --label-column sale --ignore-columns click"
+        )
+        client.train_model(name, name, **OPTIONS)
+    holders = client.delete_partitions("erased").holding_versions
+    assert {version.model for version in holders} == {"shorter", "grown", "copy"}
+
+    for seed, name in enumerate(["first-matrix", "second-matrix"]):
+        client.import_matrix(name, np.eye(20 + seed), np.arange(20 + seed) % 2)
+        client.train_model(name, name, **OPTIONS)
+    holders = client.delete_partitions("first-matrix").holding_versions
+    assert {version.model for version in holders} == {"first-matrix"}

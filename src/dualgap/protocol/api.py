@@ -293,12 +293,12 @@ class ListModels(Request[dict[str, ModelRecord]], frozen=True):
 
 
 class ListRowHolders(Request[tuple[Version, ...]], frozen=True):
-    """Return the versions that retain the rows of a partition with one of these identities.
+    """Return the versions that retain the rows of a partition with one of source_keys.
 
     A version whose partitions cannot be read is included.
     """
 
-    identities: tuple[str, ...]
+    source_keys: frozenset[int]
 
 
 class PromoteVersion(Change[Version], frozen=True):

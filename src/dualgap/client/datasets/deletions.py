@@ -10,13 +10,14 @@ from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.files.locations import sort_naturally
 from dualgap.protocol.api import DeleteDataset, ListRowHolders
 from dualgap.protocol.records import Dataset, Partition, Version
+from dualgap.protocol.source_keys import compute_deleted_keys
 
 
 @dataclass(frozen=True)
 class DeletionResult:
     """If is_lost, the dataset was deleted without its record, so its partitions are unknown.
 
-    holding_versions still retain the rows of a deleted partition.
+    holding_versions retain rows of a file with the content or a path of a deleted partition.
     """
 
     deleted: tuple[Partition, ...] = ()
@@ -73,7 +74,7 @@ async def delete_partitions(
     await (plan_deletion() if dry_run else connection.send_planned_change(plan_deletion))
     if not result.deleted:
         return result
-    request = ListRowHolders(tuple(part.identity for part in result.deleted))
+    request = ListRowHolders(compute_deleted_keys(result.deleted))
     return replace(result, holding_versions=await connection.send_read(request))
 
 

@@ -206,7 +206,7 @@ class StateReader:
         return {name: model for name, model in models.items() if model.versions}
 
     async def list_row_holders(self, request: ListRowHolders) -> tuple[Version, ...]:
-        return await self._row_holders.list_holders(await self.read_root(), request.identities)
+        return await self._row_holders.list_holders(await self.read_root(), request.source_keys)
 
     async def get_dataset(self, request: GetDataset) -> Dataset:
         return await self.read_dataset(await self.read_root(), request.dataset)
