@@ -50,8 +50,8 @@ def fill_model(model: Model, stride: int) -> Model:
     return Model(builder.create_weights(), model.intercept, model.metadata)
 
 
-def send_requests(address: str, bodies: list[bytes], seconds: float) -> tuple[list[float], int]:
-    """Return each request's duration, and the number of version changes."""
+def send_requests(address: str, bodies: list[bytes], seconds: float) -> tuple[list, list]:
+    """Return each request's duration and version."""
     durations, versions, end_time = [], [], time.monotonic() + seconds
     with contextlib.closing(http.client.HTTPConnection(address)) as connection:
         for body in itertools.takewhile(
@@ -63,7 +63,7 @@ def send_requests(address: str, bodies: list[bytes], seconds: float) -> tuple[li
             durations.append(time.perf_counter() - start_time)
             versions.append(json.loads(response)["version"])
     assert versions == sorted(versions)
-    return durations, len(set(versions)) - 1
+    return durations, versions
 
 
 @contextlib.contextmanager
@@ -111,12 +111,15 @@ def measure_server(
                     is_steady = phase == "steady"
                     promotions = promote_versions(client, name, sources)
                     with contextlib.nullcontext() if is_steady else promotions:
-                        durations, count = send_requests(address, single_rows, arguments.seconds)
+                        durations, versions = send_requests(address, single_rows, arguments.seconds)
                     for percentile in 50, 99, 99.9, 100:
                         milliseconds = 1e3 * np.percentile(durations, percentile)
                         fields[f"{phase}_p{percentile}_ms"] = milliseconds
-                print_result(name, {**fields, "version_changes": count})
-                time.sleep(2)  # The last download must not count toward the next repeat.
+                print_result(name, {**fields, "version_changes": len(set(versions)) - 1})
+                # The last download must not count toward the next repeat.
+                version = client.get_version(name, "certified").version
+                while send_requests(address, single_rows, 0.1)[1][-1] < version:
+                    pass
         finally:
             server.terminate()
 

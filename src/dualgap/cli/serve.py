@@ -11,9 +11,6 @@ from dualgap.cli.output import print_record
 from dualgap.client.client import DEFAULT_SERVING_ADDRESS
 from dualgap.cluster.logs import configure_logging
 
-# A request waits this long for the GIL, several times, while other threads load a version.
-SWITCH_INTERVAL_SECONDS = 0.0002
-
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--model", required=True, metavar="NAME")
@@ -37,7 +34,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> None:
     configure_logging("serve")
-    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     with create_client(arguments) as client:
         server = client.serve_model(
             arguments.model,
