@@ -2,8 +2,11 @@
 
 import asyncio
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
+from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from tests.simulation.network import LOST
@@ -72,6 +75,20 @@ def test_drained_leader_steps_down_only_for_a_running_successor():
         assert states[-1].root.epoch == epoch
         follower.end_outage()
         await asyncio.sleep(5)
+        assert simulation.cluster.list_leaders() == [follower]
+
+    run_with_leader(run_test)
+
+
+def test_drained_leader_does_not_pass_the_lease_to_its_own_address():
+    """A coordinator that restarts with another --node-id leaves its old registration for a day."""
+
+    async def run_test(simulation, leader, follower):
+        previous = replace(leader.node._link.identity, node_id="a-previous-id")
+        key = get_registration_key("coordinator", previous.node_id)
+        simulation.cluster.metadata.put_value(key, msgspec.msgpack.encode(previous))
+        await simulation.client.send_change(api.DrainNode(leader.node_id, True))
+        await asyncio.sleep(10)
         assert simulation.cluster.list_leaders() == [follower]
 
     run_with_leader(run_test)

@@ -173,6 +173,8 @@ class StepDownMonitor:
         excluded_ids = (self._context.node_id, *term.membership.drained_nodes)
         coordinators = await list_registered_nodes(self._context.metadata, "coordinator")
         addresses = [node.address for node in coordinators if node.node_id not in excluded_ids]
+        # The registration of an earlier node id can have this coordinator's address.
+        addresses = [address for address in addresses if address != self._context.address]
         return dict(await gather_results(map(query_successor, addresses)))
 
     async def _handle_probe(self, probe: ProbeNodes) -> dict[str, bool]:
