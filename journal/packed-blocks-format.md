@@ -241,11 +241,11 @@ A shared record's `S_r` is a float32. Threads add to it without atomics, because
 | A round | 16 | 4 | 1 | 2 | 23; 39 with L1 |
 | The statistics (*untried*) | 24: the three limbs, without a weight | | 1 | 3 | 28 |
 
-The statistics and the records share one allocation, whose last third is then released and holds `S_r`. Statistics with starting weights first derive the duals in an evaluation.
+The limbs of the statistics replace the records. Once they are encoded, `S_r` is taken from them, and they are released range by range before the records are allocated. Statistics with starting weights first derive the duals in an evaluation.
 
 | Change of the blocks | Work | Core-ns |
 |---|---|---|
-| Adding | Set their bits in a copy of the bitmap, count the ranks, and move records and `S_r` in one ascending scan. Add the new rows' `S_r` | 120 per added row, and 310 more unless the statistics give `S_r`. 12 per feature to move `S_r` |
+| Adding | Set their bits in a copy of the bitmap, count the ranks (or merge the sorted features, and build the hash table again), and move records and `S_r` in one ascending scan. Add the new rows' `S_r` | 120 per added row, and 310 more unless the statistics give `S_r`. 12 per feature to move `S_r` |
 | Removing | Bits stay set. Subtract `S_r`, and set what falls below half of the smallest row weight to 0 | 310 per removed row, unless the statistics give `S_r` |
 | Rebuilding | As a load. It happens once a tenth of the features have `S_r = 0`, or instead of subtracting if the row weights span over 2^10 | 430 per row |
 
