@@ -1,4 +1,4 @@
-"""Marks the tests of the known issues in README.md."""
+"""Marks the tests of the bugs in docs/known-issues.md."""
 
 import pytest
 
