@@ -17,7 +17,7 @@ export ETCD_35_DIRECTORY ?= $(abspath .venv/etcd/usr/bin)
 unexport PYTHONDONTWRITEBYTECODE
 MAKEFLAGS += --no-print-directory
 
-.PHONY: demo test lint system-packages
+.PHONY: demo test lint references system-packages
 
 demo: .venv/installed
 	@$(MAKE) --jobs $(COMPILED)
@@ -33,6 +33,10 @@ lint: .venv/installed-dev
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# A test fails if docs/cli-reference.md or docs/python-reference.md differs from the source.
+references: .venv/installed-dev
+	$(BIN)/python docs/write_references.py docs
 
 # The tests run etcd and the Java example, and open the dashboard in Chromium.
 system-packages:
