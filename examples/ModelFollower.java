@@ -12,7 +12,7 @@ import java.util.concurrent.*;
 public final class ModelFollower implements AutoCloseable {
     /** After a restore of the cluster, a number can recur with another commit time. */
     record Version(long version, double committed_at) {}
-    static final int TIMEOUT_MILLISECONDS = 60_000, CONNECT_TIMEOUT_MILLISECONDS = 2_000;
+    static final int DOWNLOAD_TIMEOUT_MILLISECONDS = 60_000, POLL_TIMEOUT_MILLISECONDS = 5_000, CONNECT_TIMEOUT_MILLISECONDS = 2_000;
 
     private final List<String> urls;
     private final String name;
@@ -54,22 +54,22 @@ public final class ModelFollower implements AutoCloseable {
 
     private void loadNewVersion(String versionsUrl) throws IOException {
         Version version;
-        try (InputStream stream = openUrl(versionsUrl + "certified")) {
+        try (InputStream stream = openUrl(versionsUrl + "certified", POLL_TIMEOUT_MILLISECONDS)) {
             version = SparseModel.GSON.fromJson(new String(stream.readAllBytes(), UTF_8), Version.class);
         }
         if (version.equals(loadedVersion)) return;
         if (model != null && version.version < model.getVersion()) throw new IOException("the cluster has the older version " + version.version);
-        try (InputStream stream = openUrl(versionsUrl + version.version + "/weights?format=sparse")) {
+        try (InputStream stream = openUrl(versionsUrl + version.version + "/weights?format=sparse", DOWNLOAD_TIMEOUT_MILLISECONDS)) {
             model = new SparseModel(stream);
         }
         loadedVersion = version;
     }
 
     /** Unlike HttpClient, URLConnection also times out within a response's body. It follows the redirect to a server. */
-    private static InputStream openUrl(String url) throws IOException {
+    private static InputStream openUrl(String url, int timeoutMilliseconds) throws IOException {
         URLConnection connection = URI.create(url).toURL().openConnection();
         connection.setConnectTimeout(CONNECT_TIMEOUT_MILLISECONDS);
-        connection.setReadTimeout(TIMEOUT_MILLISECONDS);
+        connection.setReadTimeout(timeoutMilliseconds);
         return connection.getInputStream();
     }
 

@@ -55,7 +55,7 @@ public final class SparseModel {
         if ((int) stream.getChecksum().getValue() != readBytes(stream, 4).getInt()) throw new IOException("the CRC-32 differs");
 
         Hashing hashing = metadata.specification.hashing;
-        if (hashing == null || hashing.version != 4) throw new IOException("version " + metadata.version + " does not use hashing version 4");
+        if (hashing == null || hashing.version != 4) throw new IOException("the model was not trained on a table with hashing version 4");
         hasher = new FeatureHasher(
             metadata.specification.column_types.stream().collect(Collectors.toMap(pair -> pair.get(0), pair -> pair.get(1))),
             Stream.concat(hashing.numeric_columns.stream(), hashing.categorical_columns.stream()).toList(),

@@ -1,6 +1,7 @@
 """examples/ModelFollower.java follows a real cluster, and predicts as the product does."""
 
 import json
+import socket
 import subprocess
 
 import numpy as np
@@ -55,3 +56,17 @@ def test_java_scorer_follows_the_certified_version(tmp_path):
                 {"version": version, "predictions": [predict_row(row, model) for row in ROWS]}
             )
         assert process.returncode == 0
+
+
+def test_java_scorer_skips_a_paused_coordinator(
+    shared_cluster, shared_client, unique_name, tmp_path
+):
+    import_rows(shared_client, unique_name, tmp_path)
+    expected = train_version(shared_client, unique_name, ROWS)
+    # Like a paused process, this socket completes connections and never answers.
+    with socket.create_server(("127.0.0.1", 0)) as paused_socket:
+        urls = f"http://127.0.0.1:{paused_socket.getsockname()[1]},{shared_cluster.url}"
+        command = *compile_examples(tmp_path), "ModelFollower", urls, unique_name
+        # The timeout is below that of a download.
+        output = subprocess.check_output(command, input=json.dumps(ROWS[0]), text=True, timeout=45)
+    assert json.loads(output)["version"] == expected["version"]
