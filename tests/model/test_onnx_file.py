@@ -14,7 +14,7 @@ from dualgap.cli.main import main
 from dualgap.errors import InvalidInputError
 from dualgap.model import onnx_file
 from dualgap.model.linear_model import Model
-from dualgap.model.model_file import save_model
+from dualgap.model.model_file import load_model, save_model
 from dualgap.model.sparse_weights import WeightBuilder
 from dualgap.schema.specification import FeatureSpecification
 from tests.formats.comparison import create_model, encode_model
@@ -79,3 +79,11 @@ def test_missing_extra_is_reported_before_the_download(shared_client, tmp_path, 
     monkeypatch.setitem(sys.modules, "onnx", None)
     with pytest.raises(InvalidInputError, match=r"dualgap\[onnx\]"):
         shared_client.export_model("absent", tmp_path / "model.onnx")
+
+
+def test_loading_names_the_readable_formats(tmp_path):
+    save_model(path := tmp_path / "model.onnx", create_model([1.0]))
+    with pytest.raises(
+        InvalidInputError, match=r"expected the format \.sparse, \.parquet or \.npz"
+    ):
+        load_model(path)

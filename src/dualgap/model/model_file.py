@@ -74,8 +74,10 @@ def _read_model(stream: BinaryIO, source: str) -> Model:
             model = sparse_file.read_model(stream)
         elif header.startswith(parquet_file.MAGIC):
             model = parquet_file.read_model(stream)
-        else:
+        elif header.startswith(b"PK"):
             model = dense_file.read_model(stream)
+        else:
+            raise ValueError("expected the format .sparse, .parquet or .npz")
         exceptions = model.sparse_weights.get_arrays().exceptions
         if not (np.isfinite(exceptions).all() and math.isfinite(model.intercept)):
             raise ValueError("a weight or the intercept is not finite")
