@@ -29,7 +29,7 @@ It is at most 200, because every round rewrites these records with the root. Tha
 
 **Holders of deleted rows** are found by a coordinator, after the deletion. A client would read every manifest for each deletion, and a reader's credential,
 which suffices for `--dry-run`, cannot read manifests. The garbage collector's cache has block lists, but two imports of one file can have different ones,
-so the comparison uses identities. An unreadable plan counts as a holder: it must neither block a deletion nor hide rows.
+so the comparison uses identities, which a [trial](serving-trial.md) widened to contents and paths. An unreadable plan counts as a holder: it must neither block a deletion nor hide rows.
 
 **The log** has a line before each change and one after it. A single line after the commit would be missing if the leader crashed in between.
 The caller comes from the connection, not from the request, and a follower forwards it. Operators share one certificate, so only the address tells them apart.
