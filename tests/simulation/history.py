@@ -195,6 +195,24 @@ class History:
             )
             self.rounds.check_stalled_job(job)
 
+    def _check_released_rows(self, version, previous, state):
+        """The durability check omits the rows of a version with is_weights_only."""
+        model = version.model
+        old = previous.find_version(model, str(version.version))
+        if old is None:  # A promotion copies the flag.
+            sources = (
+                item for name in previous.root.models for item in previous.list_versions(name)
+            )
+            released = {item.manifest for item in sources if item.is_weights_only}
+            is_valid = not version.is_weights_only or version.manifest in released
+        elif old.is_weights_only:
+            is_valid = version.is_weights_only
+        else:
+            is_needed = version.pinned or version == state.find_version(model, "certified")
+            is_releasable = version.certified and state.root.models[model].retained_count
+            is_valid = not version.is_weights_only or (is_releasable and not is_needed)
+        require_property(is_valid, "history", f"is_weights_only is wrong in {version}")
+
     def _check_model(self, model, previous, state):
         versions = state.list_versions(model)
         if versions == previous.list_versions(model) or not versions:
@@ -208,7 +226,8 @@ class History:
             )
         known_versions = self._versions.setdefault(model, {})
         for version in versions:
-            version = replace(version, is_weights_only=False)  # Retention may set it.
+            self._check_released_rows(version, previous, state)
+            version = replace(version, is_weights_only=False)
             known = known_versions.get(version.version)
             if version == known:
                 continue

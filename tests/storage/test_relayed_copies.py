@@ -19,15 +19,17 @@ from dualgap.storage.durability import COPY_BATCH_SIZE, DurabilityCheck
 from tests.storage.fakes import MemoryCluster, measure_duration, use_virtual_time
 
 
-async def measure_relayed_copies(monkeypatch, failure_seconds, batch_count, cluster=None):
-    """The link from s2 to s0 fails each read after failure_seconds, and all probes."""
+async def measure_relayed_copies(
+    monkeypatch, failure_seconds, batch_count, cluster=None, fails_probes=False
+):
+    """The link from s2 to s0 fails each read after failure_seconds."""
 
     async def fail_reads(*_):
         await asyncio.sleep(failure_seconds)
         raise UnavailableError("s0 did not answer ReadExtents")
 
     async def deliver_request(address, request):
-        if isinstance(request, ProbeServer):
+        if fails_probes and isinstance(request, ProbeServer):
             await fail_reads()
         return await MemoryCluster.deliver_request(cluster, address, request)
 
@@ -69,8 +71,8 @@ async def test_relay_waits_only_once_for_a_direct_copy(monkeypatch):
 @use_virtual_time
 async def test_relay_does_not_wait_for_the_timeout_of_a_direct_copy(monkeypatch):
     timeout, cluster = blob_service.REPLICATION_READ_TIMEOUT, MemoryCluster(3)
-    assert await measure_relayed_copies(monkeypatch, timeout, 3, cluster) < 4.0
-    assert await measure_relayed_copies(monkeypatch, timeout, 1, cluster) < 0.5
+    assert await measure_relayed_copies(monkeypatch, timeout, 3, cluster, fails_probes=True) < 4.0
+    assert await measure_relayed_copies(monkeypatch, timeout, 1, cluster, fails_probes=True) < 0.5
 
 
 @use_virtual_time
