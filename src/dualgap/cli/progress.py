@@ -32,8 +32,8 @@ class JobProgress:
     def summarize_status(self, status: JobStatus) -> str:
         job, version = status.job, status.job.evaluated_version
         self.idle_poll_count = 0 if status.rounds or not job.is_active else self.idle_poll_count + 1
-        if status.rounds:
-            self._included_workers = status.rounds[-1].included_workers
+        for record in status.rounds:  # A round without an attempt includes no workers.
+            self._included_workers = record.included_workers or self._included_workers
         if job.is_active and job.candidate_index != self._candidate_index:
             self._candidate_index, self._gap_range = job.candidate_index, None
         gap_text = "-"
