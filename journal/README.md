@@ -104,6 +104,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [simulator.md](simulator.md) | Simulating whole nodes | Current |
 | [fault-tests.md](fault-tests.md) | Black-box fault tests | Current |
 | [test-suite.md](test-suite.md) | The duration of `make test` | Current |
+| [manual.md](manual.md) | The tutorial, the generated references and the list of known issues | Current |
 
 ## Measurements and reviews
 
