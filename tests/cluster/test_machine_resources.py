@@ -1,5 +1,6 @@
-"""The memory and the cache directory that a node really has."""
+"""The memory, the cores and the cache directory that a node really has."""
 
+import os
 import shutil
 
 import psutil
@@ -7,8 +8,16 @@ import pytest
 
 from dualgap import Client, LocalCluster
 from dualgap.cluster.memory_limit import read_memory_limit
+from dualgap.runtime.parallel import count_cores
 from tests.client.problems import create_problem
 from tests.helpers import wait_until
+
+
+def write_cgroup_files(root_directory, membership, limits):
+    files = {f"sys/fs/cgroup/{name}": limit for name, limit in limits.items()}
+    for name, content in {"proc/self/cgroup": membership, **files}.items():
+        (root_directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (root_directory / name).write_text(f"{content}\n")
 
 
 @pytest.mark.parametrize(
@@ -21,11 +30,27 @@ from tests.helpers import wait_until
     ],
 )
 def test_memory_limit_is_the_smallest_of_all_cgroups(tmp_path, membership, limits, expected):
-    files = {f"sys/fs/cgroup/{name}": limit for name, limit in limits.items()}
-    for name, content in {"proc/self/cgroup": membership, **files}.items():
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_text(f"{content}\n")
+    write_cgroup_files(tmp_path, membership, limits)
     assert read_memory_limit(tmp_path) == (expected or psutil.virtual_memory().total)
+
+
+@pytest.mark.parametrize(
+    ("membership", "limits", "expected"),
+    [
+        ("0::/", {"cpu.max": "200000 100000"}, 2),
+        ("0::/", {"cpu.max": "10000 100000"}, 1),
+        ("0::/", {"cpu.max": "3200000 100000"}, 8),
+        ("0::/pod/node", {"pod/cpu.max": "125000 50000", "pod/node/cpu.max": "max 100000"}, 3),
+        ("0::/node", {"node/cpu.max": "max 100000", "other/cpu.max": "100000 100000"}, 8),
+        ("3:cpu,cpuacct:/id", {"cpu/cpu.cfs_quota_us": 2000, "cpu/cpu.cfs_period_us": 1000}, 2),
+        ("3:cpu,cpuacct:/", {"cpu/cpu.cfs_quota_us": -1, "cpu/cpu.cfs_period_us": 1000}, 8),
+        ("0::/", {}, 8),
+    ],
+)
+def test_cpu_quota_limits_the_core_count(tmp_path, monkeypatch, membership, limits, expected):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: range(8), raising=False)
+    write_cgroup_files(tmp_path, membership, limits)
+    assert count_cores(tmp_path) == expected
 
 
 def test_worker_recreates_a_deleted_cache_directory(tmp_path):

@@ -4,9 +4,11 @@ import os
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from pathlib import Path
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
+from dualgap.runtime.cgroups import ROOT_DIRECTORY, read_cpu_quota
 from dualgap.runtime.thread_pools import create_thread_pool
 
 Result = TypeVar("Result")
@@ -16,11 +18,12 @@ Result = TypeVar("Result")
 _executors = WeakValueDictionary[tuple[int, int], ThreadPoolExecutor]()
 
 
-def count_cores() -> int:
-    """Return the number of cores that this process may use."""
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
+def count_cores(root_directory: Path = ROOT_DIRECTORY) -> int:
+    """Return the number of cores that this process may use, by its affinity and its CPU quota."""
+    if not hasattr(os, "sched_getaffinity"):
+        return os.cpu_count() or 1
+    core_count = len(os.sched_getaffinity(0))
+    return min(core_count, read_cpu_quota(root_directory) or core_count)
 
 
 def run_in_order(tasks: Iterator[Callable[[], Result]], thread_count: int) -> Iterator[Result]:
