@@ -22,6 +22,15 @@ def forward_value():
 
 print(forward_value(), "cached" if forward_value.stats.cache_hits else "compiled")
 """
+# Unlike chmod, this also applies to root.
+DENY_WRITES = """
+import os
+def deny_writes(event, arguments):
+    if event == "open" and str(arguments[0]).startswith({directory!r}):
+        if arguments[2] & (os.O_WRONLY | os.O_RDWR):
+            raise PermissionError(arguments[0])
+sys.addaudithook(deny_writes)
+"""
 
 
 @pytest.fixture
@@ -65,3 +74,23 @@ def test_kernels_run_without_a_writable_cache_directory(run_caller, tmp_path, mo
     for name in ("NUMBA_CACHE_DIR", "XDG_CACHE_HOME"):
         monkeypatch.setenv(name, str(regular_file))
     assert run_caller(1) == "1 compiled"
+
+
+@pytest.mark.parametrize("has_writable_directory", [False, True])
+@pytest.mark.parametrize("sets_cache_directory", [False, True])
+def test_read_only_cache_is_used(
+    run_caller,
+    tmp_path,
+    tmp_path_factory,
+    monkeypatch,
+    sets_cache_directory,
+    has_writable_directory,
+):
+    user_directory = tmp_path_factory.mktemp("user") if has_writable_directory else tmp_path
+    monkeypatch.setenv("XDG_CACHE_HOME", str(user_directory))
+    if sets_cache_directory:
+        monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path / "cache"))
+    setup = f"exec({DENY_WRITES.format(directory=str(tmp_path))!r})"
+    assert [run_caller(1), run_caller(1, setup)] == ["1 compiled", "1 cached"]
+    expected = ["22 compiled", "22 cached" if has_writable_directory else "22 compiled"]
+    assert [run_caller(22, setup), run_caller(22, setup)] == expected

@@ -1,0 +1,123 @@
+"""The cache of the kernels' machine code.
+
+It extends private classes of Numba; tests/runtime/test_kernels.py fails if those change.
+"""
+
+import functools
+import inspect
+import logging
+import pickle
+import re
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numba
+import xxhash
+from numba.core import caching, serialize
+from numba.core.runtime import rtsys
+
+logger = logging.getLogger(__name__)
+
+_CHECKSUM_SIZE = 16
+
+
+def enable_caching(kernel: Any) -> None:
+    try:
+        kernel._cache = _KernelCache(kernel.py_func)
+    except RuntimeError:  # The kernel has no source file.
+        _warn_of_missing_cache()
+
+
+class _ReadOnlyLocator(caching.InTreeCacheLocator):  # type: ignore[misc]
+    """Numba's own locators reject a directory that is not writable."""
+
+    def ensure_cache_path(self) -> None:
+        pass
+
+
+class _CacheImplementation(caching.CompileResultCacheImpl):  # type: ignore[misc]
+    _locator_classes = (*caching.CompileResultCacheImpl._locator_classes, _ReadOnlyLocator)
+
+
+class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
+    """Reads NUMBA_CACHE_DIR, or __pycache__ if that is unset, even if it is read-only.
+
+    Code that it lacks is read from and saved to the first writable directory that Numba finds.
+    """
+
+    _impl_class = _CacheImplementation
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        locator = caching.UserProvidedCacheLocator if numba.config.CACHE_DIR else _ReadOnlyLocator
+        directory = locator(function, inspect.getfile(function)).get_cache_path()
+        version = f"{numba.__version__} {_compute_source_digest(function.__module__)}"
+        self._cache_file = _CodeFiles(directory, self.cache_path, self._impl.filename_base, version)
+
+    def load_overload(self, signature: Any, context: Any) -> Any:
+        """Omit the 0.15 s of imports that only a compilation needs."""
+        rtsys.initialize(context)
+        code = self._load_overload(signature, context)
+        if code is None:
+            _log_compilation_start()
+        return code
+
+
+class _CodeFiles:
+    """One verified file per signature and CPU, in place of Numba's IndexDataCacheFile.
+
+    That class raises on a full disk and on a file that a power loss truncated, and concurrent
+    processes can store two signatures under one name. It also validates code against the kernel's
+    own source only, although that code contains kernels, constants and tuples of other modules.
+    """
+
+    def __init__(self, directory: str, output_directory: str, name: str, version: str) -> None:
+        self._directory, self._output_directory, self._name = directory, output_directory, name
+        # A file of another version fails its checksum, so it is never unpickled.
+        self._seed = xxhash.xxh3_64_intdigest(version.encode())
+
+    def load(self, key: Any) -> Any:
+        return self._load_from(self._directory, key) or self._load_from(self._output_directory, key)
+
+    def _load_from(self, directory: str, key: Any) -> Any:
+        try:
+            content = self._get_path(directory, key).read_bytes()
+        except OSError:
+            return None
+        checksum, payload = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
+        if checksum != xxhash.xxh3_128_digest(payload, self._seed):
+            return None
+        stored_key, code = pickle.loads(payload)
+        return code if stored_key == key else None
+
+    def save(self, key: Any, code: Any) -> None:
+        payload, path = serialize.dumps((key, code)), self._get_path(self._output_directory, key)
+        try:
+            path.write_bytes(xxhash.xxh3_128_digest(payload, self._seed) + payload)
+        except OSError:
+            _warn_of_missing_cache()
+
+    def _get_path(self, directory: str, key: Any) -> Path:
+        return Path(directory, f"{self._name}.{xxhash.xxh3_64_hexdigest(repr(key).encode())}.nbc")
+
+
+@functools.cache
+def _log_compilation_start() -> None:
+    logger.info('kernel_compilation_started detail="a first start can take over a minute"')
+
+
+@functools.cache
+def _warn_of_missing_cache() -> None:
+    logger.warning("kernels compile at every start; set NUMBA_CACHE_DIR to a writable directory")
+
+
+@functools.cache
+def _compute_source_digest(module_name: str) -> str:
+    """Hash a module and, recursively, the modules of its package that it imports names from."""
+    source = Path(inspect.getfile(sys.modules[module_name])).read_text(encoding="utf-8")
+    package_name = module_name.partition(".")[0]
+    imported_names = re.findall(rf"^from ({package_name}\.[\w.]+) import", source, re.MULTILINE)
+    digests = [_compute_source_digest(name) for name in imported_names]
+    return xxhash.xxh3_128_hexdigest("".join([source, *digests]).encode())
