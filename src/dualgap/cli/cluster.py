@@ -55,6 +55,12 @@ def _add_start_arguments(parser: argparse.ArgumentParser) -> None:
         "--tls-directory", type=Path, metavar="DIR", help="the node credential from `dualgap certs`"
     )
     parser.add_argument("--import-directory", metavar="DIR", help=IMPORT_DIRECTORY_HELP)
+    parser.add_argument(
+        "--first-port",
+        type=int,
+        metavar="PORT",
+        help="use consecutive ports from PORT, the coordinators first (default: random free ports)",
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -68,6 +74,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             thread_count=arguments.threads,
             tls_directory=arguments.tls_directory,
             import_directory=arguments.import_directory,
+            first_port=arguments.first_port,
             is_detached=True,
         )
     else:

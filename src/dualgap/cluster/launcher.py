@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import faulthandler
 import gc
+import itertools
 import math
 import os
 import shutil
@@ -30,6 +31,7 @@ from dualgap.cluster.layout import (
     read_layout,
     write_layout,
 )
+from dualgap.cluster.logs import configure_logging
 from dualgap.cluster.node_process import load_role, run_node
 from dualgap.cluster.ports import PortReservations
 from dualgap.cluster.process_setup import (
@@ -68,8 +70,15 @@ def _exit_with_failure(name: str, error: BaseException) -> NoReturn:
         os._exit(1)
 
 
-def _assign_ports(nodes: list[NodeEntry], reservations: PortReservations) -> list[str]:
+def _assign_ports(
+    layout: Layout, nodes: list[NodeEntry], reservations: PortReservations
+) -> list[str]:
     """Return the metadata keys that may hold a port which another program has taken."""
+    if layout.first_port is not None:
+        assigned_ports = {port for node in layout.nodes for port in node.ports}
+        ports = (port for port in itertools.count(layout.first_port) if port not in assigned_ports)
+        for node in sorted(nodes, key=lambda node: node.role != "coordinator"):
+            node.ports = node.ports or list(itertools.islice(ports, node.port_count))
     unassigned_nodes = [
         node
         for node in nodes
@@ -78,15 +87,15 @@ def _assign_ports(nodes: list[NodeEntry], reservations: PortReservations) -> lis
     stale_keys = []
     for node in unassigned_nodes:
         if node.ports:
-            if node.role == "metadata":
-                # The other members have stored these ports.
+            # The other members have stored the ports of an etcd member.
+            if node.role == "metadata" or layout.first_port is not None:
                 raise ConflictError(f"{node.node_id} needs ports {node.ports}, and one is in use")
             stale_keys.append(get_registration_key(node.role, node.node_id))
             if node.role == "coordinator":
                 stale_keys.append(LEASE_KEY)
         node.ports = []
     for node in nodes:
-        while len(node.ports) < (3 if node.role == "metadata" else 1):
+        while len(node.ports) < node.port_count:
             node.ports = [*node.ports, reservations.reserve_unused_port()]
     return stale_keys
 
@@ -155,6 +164,7 @@ def _reap_nodes() -> None:
 def run_launcher(directory: Path, node_ids: set[str]) -> None:
     """Start those of node_ids that are not running, and return when they have exited."""
     faulthandler.enable()
+    configure_logging("launcher")
     exclude_unused_modules()
     raise_open_file_limit()
     for node in read_layout(directory).nodes:
@@ -168,7 +178,7 @@ def run_launcher(directory: Path, node_ids: set[str]) -> None:
             for node in layout.nodes
             if node.node_id in node_ids and not is_process_running(node.process)
         ]
-        stale_keys = _assign_ports(nodes, reservations)
+        stale_keys = _assign_ports(layout, nodes, reservations)
         if stale_keys and layout.metadata == "sqlite":
             # A node would otherwise wait for the program at its old port to answer, or time out.
             asyncio.run(_delete_sqlite_keys(directory, stale_keys))

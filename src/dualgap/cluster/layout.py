@@ -38,6 +38,10 @@ class NodeEntry(msgspec.Struct):
     process: ProcessIdentity | None = None
 
     @property
+    def port_count(self) -> int:
+        return 3 if self.role == "metadata" else 1
+
+    @property
     def address(self) -> str:
         return f"{LOOPBACK_HOST}:{self.ports[0]}"
 
@@ -60,6 +64,17 @@ class Layout(VersionedRecord):
     thread_count: int | None = None
     has_plaintext_metadata: bool = False
     removed_workers: frozenset[str] = frozenset()
+    first_port: int | None = None
+
+    def set_first_port(self, first_port: int | None) -> None:
+        """Make the nodes use consecutive ports. None keeps the stored value."""
+        if first_port not in (None, self.first_port):
+            if any(node.ports for node in self.nodes):
+                raise ConflictError("--first-port cannot change after the cluster's first start")
+            self.first_port = first_port
+        max_port = 2**16 - sum(node.port_count for node in self.nodes)
+        if self.first_port is not None and not 1 <= self.first_port <= max_port:
+            raise InvalidInputError(f"--first-port must be 1 to {max_port}, got {self.first_port}")
 
     def list_nodes(self, role: NodeRole) -> list[NodeEntry]:
         return [node for node in self.nodes if node.role == role]

@@ -96,6 +96,7 @@ class LocalCluster:
         thread_count: int | None = None,
         tls_directory: Path | None = None,
         import_directory: Path | str | None = None,
+        first_port: int | None = None,
         is_detached: bool = False,
         on_launch: Callable[[], None] = lambda: None,
     ) -> Self:
@@ -105,7 +106,8 @@ class LocalCluster:
         is "sqlite". With directory=None the data is deleted when the cluster stops. Unless
         is_detached, the cluster stops when this process exits, even if it is killed. on_launch
         runs while the launcher loads its code. thread_count applies to each worker; by default
-        the workers divide the cores.
+        the workers divide the cores. With first_port, the nodes of a new cluster get consecutive
+        ports, the coordinators first; by default they get random free ones.
         """
         validate_thread_count(thread_count)
         if metadata == "etcd":
@@ -128,6 +130,7 @@ class LocalCluster:
                 layout.tls_directory = str(tls_directory.resolve())
             layout.import_directory = import_location or layout.import_directory
             layout.thread_count = thread_count or layout.thread_count
+            layout.set_first_port(first_port)
             layout.owner = None if is_detached else identify_process(os.getpid())
             layout.is_temporary = directory is None
             return layout

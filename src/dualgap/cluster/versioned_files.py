@@ -8,7 +8,7 @@ import msgspec
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.runtime.output_files import open_output
 
-# Version 2 has the fields of version 1. It keeps releases up to 0.3.0 out of an upgraded directory.
+# Version 2 adds only optional fields. It keeps releases up to 0.3.0 out of an upgraded directory.
 DIRECTORY_FORMAT_VERSION = 2
 
 
