@@ -93,6 +93,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [container-limits.md](container-limits.md) | CPU quotas, a read-only kernel cache and fixed ports | Current |
 | [monitoring.md](monitoring.md) | The read path, metrics and the dashboard | Current |
 | [serving.md](serving.md) | `dualgap serve`, the Java scorer and ONNX | Current |
+| [explain.md](explain.md) | Naming the largest weights from files | Current |
 | [release-gates.md](release-gates.md) | Calibration bins and groups in `evaluate` | Current |
 | [serving-trial.md](serving-trial.md) | Serving, protection and retention under faults | Record |
 | [served-models.md](served-models.md) | Protection, retained weights, lineage and the log of changes | Current |

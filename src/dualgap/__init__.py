@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from dualgap.cluster.local import LocalCluster as LocalCluster
     from dualgap.model.model_file import load_model as load_model
     from dualgap.schema.specification import ReadOptions as ReadOptions
+    from dualgap.scoring.explanation import explain_files as explain_files
     from dualgap.scoring.file_scoring import predict_files as predict_files
     from dualgap.scoring.row_scoring import predict_row as predict_row
     from dualgap.scoring.table_scoring import predict_table as predict_table
@@ -33,6 +34,7 @@ _EXPORTING_MODULES = {
     "ModelReader": "client.reader",
     "LocalCluster": "cluster.local",
     "load_model": "model.model_file",
+    "explain_files": "scoring.explanation",
     "predict_files": "scoring.file_scoring",
     "predict_row": "scoring.row_scoring",
     "predict_table": "scoring.table_scoring",

@@ -1,26 +1,20 @@
 """Report a model's objective and metrics: on files here, or on a dataset on the workers."""
 
 import argparse
-from pathlib import Path
 from typing import Any
 
 from dualgap.cli.client_options import add_client_arguments, create_client
+from dualgap.cli.model_options import add_model_arguments, load_selected_model
 from dualgap.cli.output import print_record
 from dualgap.cli.read_options import add_input_arguments, get_read_options, reject_file_options
 from dualgap.errors import InvalidInputError
-from dualgap.model.model_file import load_model
 from dualgap.scoring.evaluation import evaluate_files
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("files", nargs="*", metavar="FILE", help="file or directory")
     parser.add_argument("--dataset", metavar="NAME", help="an imported dataset, in place of FILE")
-    model = parser.add_mutually_exclusive_group(required=True)
-    model.add_argument("--weights", type=Path, metavar="MODEL", help="a model file")
-    model.add_argument("--model", metavar="NAME", help="a model on the cluster")
-    parser.add_argument(
-        "--version", metavar="N", help="of --model: a number, latest or certified (the default)"
-    )
+    add_model_arguments(parser)
     parser.add_argument(
         "--calibration-bins",
         type=int,
@@ -52,11 +46,7 @@ def _compute_metrics(arguments: argparse.Namespace) -> dict[str, Any]:
             return client.evaluate_version(
                 arguments.model, arguments.dataset, selector, arguments.calibration_bins
             )
-    if arguments.weights:
-        model = load_model(arguments.weights)
-    else:
-        with create_client(arguments) as client:
-            model = client.download_model(arguments.model, selector)
+    model = load_selected_model(arguments)
     options = get_read_options(arguments)
     metrics = evaluate_files(
         arguments.files,

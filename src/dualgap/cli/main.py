@@ -28,6 +28,7 @@ COMMANDS = {
     "predict": "print one prediction per row",
     "serve": "score rows over HTTP with a model's newest certified version",
     "evaluate": "report a model's metrics on files or on a dataset",
+    "explain": "list a model's largest weights by column and value",
     "export": "write a model version to a file",
     "audit": "recompute a version and its gap from stored rows and duals",
     "import": "add files to a dataset",

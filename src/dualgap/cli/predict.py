@@ -4,7 +4,7 @@ import argparse
 import sys
 from pathlib import Path
 
-from dualgap.cli.read_options import add_read_arguments, get_read_options
+from dualgap.cli.read_options import add_unlabelled_arguments, get_read_options
 from dualgap.model.model_file import load_model
 from dualgap.scoring.file_scoring import predict_files
 from dualgap.synthetic.writers import write_lines
@@ -19,13 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="MODEL",
         help="a model file; its feature specification replaces the defaults below",
     )
-    parser.add_argument(
-        "--no-label",
-        dest="is_label_absent",
-        action="store_true",
-        help="a table without a header lacks the label column of the training files",
-    )
-    add_read_arguments(parser)
+    add_unlabelled_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:

@@ -16,6 +16,17 @@ from dualgap.schema.specification import (
 )
 
 
+def add_unlabelled_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options of a command that reads no labels."""
+    parser.add_argument(
+        "--no-label",
+        dest="is_label_absent",
+        action="store_true",
+        help="a table without a header lacks the label column of the training files",
+    )
+    add_read_arguments(parser)
+
+
 def add_read_arguments(parser: argparse.ArgumentParser) -> None:
     files = parser.add_argument_group("input files")
     files.add_argument(

@@ -100,12 +100,14 @@ class Batch:
     """position_count is the number of lines or rows of the file that the batch consumed.
 
     groups is an Arrow DictionaryArray with the category of each row in the request's group_column.
+    With Source.keeps_cells, cells has a table's Arrow arrays and whether they have decimal commas.
     """
 
     rows: Rows
     duplicate_count: int
     position_count: int
     groups: Any = None
+    cells: tuple[Mapping[str, Any], bool] | None = None
 
 
 class Chunk(NamedTuple):
@@ -128,6 +130,7 @@ class Source(ABC):
     specification: FeatureSpecification
     feature_count = 0  # As declared by the file or by the hash modulus.
     absent_columns: tuple[str, ...] = ()  # The optional columns that the file lacks.
+    keeps_cells = False
     position_unit = "row"
     first_position = 1
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from dualgap.files.locations import AnyLocation, list_locations
 from dualgap.formats.readers import list_partition_files, open_source, read_source
+from dualgap.formats.source import Source
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
 from dualgap.model.linear_model import Model
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
@@ -21,6 +22,15 @@ def predict_files(
     paths: AnyLocation | Sequence[AnyLocation], model: Model, options: ReadOptions | None = None
 ) -> Iterator[NDArray[np.float64]]:
     """Yield one prediction per row, in order. Labels and row weights are optional and unused."""
+    for source in open_sources(paths, model, options):
+        for rows in read_source(source, count_cores()):
+            yield model.predict(rows)
+
+
+def open_sources(
+    paths: AnyLocation | Sequence[AnyLocation], model: Model, options: ReadOptions | None
+) -> list[Source]:
+    """Open the files for reading without labels, with the feature specification of model."""
     _import_lazy_modules()
     options = options or ReadOptions()
     specification = model.metadata.specification
@@ -33,8 +43,7 @@ def predict_files(
         source.validate_columns = partial(
             validate_column_spellings, model=model, options=source.request.options
         )
-        for rows in read_source(source, count_cores()):
-            yield model.predict(rows)
+    return sources
 
 
 @delay_forks_during_first_call

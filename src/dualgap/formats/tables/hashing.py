@@ -58,14 +58,15 @@ def hash_columns(
     if hashing.version < FIRST_TYPED_VERSION:
         entries = hash_legacy_columns(columns, hashing, len(labels), has_decimal_comma)
     else:
-        fields = _hash_fields(columns, specification, has_decimal_comma)
+        fields = [field for _, field in hash_fields(columns, specification, has_decimal_comma)]
         entries = _merge_fields(fields, len(labels), hashing.modulus)
     return normalize_rows(*entries, labels, weights, class_labels, base_margins)[0]
 
 
-def _hash_fields(
+def hash_fields(
     columns: Mapping[str, Any], specification: FeatureSpecification, has_decimal_comma: bool
-) -> list[_Features]:
+) -> list[tuple[tuple[str, ...], _Features]]:
+    """Return the column names and the features of each column and cross."""
     hashing = specification.hashing
     assert hashing
     features = {}
@@ -78,8 +79,8 @@ def _hash_fields(
             values = features[name].values
             np.copysign(compute_portable_log1p(np.abs(values)), values, out=values)
     names = *hashing.numeric_columns, *hashing.categorical_columns
-    return [features[name] for name in names if name in features] + [
-        _cross_features([features[name] for name in cross], cross)
+    return [((name,), features[name]) for name in names if name in features] + [
+        (cross, _cross_features([features[name] for name in cross], cross))
         for cross in hashing.crosses
         if features.keys() >= set(cross)
     ]

@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from datetime import date, datetime, time
 from decimal import Decimal
 from enum import Enum
@@ -69,12 +69,19 @@ def create_array(cell: Any, name: str) -> Any:
 
 
 def list_features(
-    cell: Any, name: str, column_type: str, key: int, path: str = ""
+    cell: Any,
+    name: str,
+    column_type: str,
+    key: int,
+    path: str = "",
+    hash_content: Callable[[bytes, int], int] | None = None,
 ) -> Iterator[tuple[int, float]]:
     """Yield the key and the untransformed value of each feature of a cell of the column name.
 
-    path is the end of name that selects a field of the structs within cell.
+    path is the end of name that selects a field of the structs within cell. hash_content replaces
+    the hash function, in order to observe the bytes of each key.
     """
+    hash_bytes, hash_position = hash_content or hash_category, hash_content or xxh64_intdigest
     containers, scalar_type = split_type(column_type)
 
     def visit_cell(cell: Any, key: int, depth: int, path: str) -> Iterator[tuple[int, float]]:
@@ -92,13 +99,13 @@ def list_features(
                 yield from visit_cell(cell[field], key, depth, remaining_path)
         elif container == "map" and (entries := _list_entries(cell)) is not None:
             for map_key, value in entries:
-                entry_key = hash_category(encode_cell(map_key, name, "string"), key)
+                entry_key = hash_bytes(encode_cell(map_key, name, "string"), key)
                 yield from visit_cell(value, entry_key, depth + 1, path)
         elif container == "list" and _is_list(cell, is_ordered=scalar_type == "number"):
             is_tensor = isinstance(cell, np.ndarray) and depth + 1 == len(containers)
             for position, element in enumerate(cell.ravel() if is_tensor else cell):
                 is_positional = scalar_type == "number"
-                element_key = xxh64_intdigest(b"%d" % position, key) if is_positional else key
+                element_key = hash_position(b"%d" % position, key) if is_positional else key
                 yield from visit_cell(element, element_key, depth + 1, path)
         elif container or path:
             refuse_cell(
@@ -108,7 +115,7 @@ def list_features(
             if not math.isnan(number := convert_number(cell, name)):
                 yield key, number
         elif content := encode_cell(cell, name, scalar_type):
-            yield hash_category(content, key), 1.0
+            yield hash_bytes(content, key), 1.0
 
     return visit_cell(cell, key, 0, path)
 

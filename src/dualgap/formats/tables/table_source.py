@@ -131,7 +131,8 @@ class TableSource(Source):
         )
         group_type = self.specification.get_column_types().get(self._group_column or "")
         groups = encode_groups(columns, self._group_column, weights, group_type)
-        return Batch(rows, 0, row_count, groups)
+        cells = (columns, has_decimal_comma) if self.keeps_cells else None
+        return Batch(rows, 0, row_count, groups, cells)
 
 
 def encode_groups(
