@@ -13,8 +13,9 @@ One decoder turns tiles into a **chunk** of plain arrays, and no other kernel kn
 | Encode | 1,310 | 700 | |
 | Load; the same with the square sums | 1,480; 1,630 | 105; 270 | 120; 430 |
 | Pass; evaluation | 279; 132 | **341; 203** | 480; 340 |
+| The same in a later series, with the kernels and ranked copies of section 9 | 323; 126 | **349; 126** | 294; 169, emulated |
 
-**The pass and the evaluation are slower than today, in every layout that was tried.** Section 9 lists what can recover that. None of it needs another format.
+**With section 9, the evaluation is as fast as today, and the pass about 10% slower.** Without it, they take 1.2 to 2.4 times as long. Start from its kernels. They change no frozen part.
 
 | Status | Parts |
 |---|---|
@@ -283,6 +284,7 @@ Only five operations need `llvmlite`, and all use portable IR: unpacking 8 value
 
 The pass, the scans, the statistics, the dense factors, the repairs, `evaluate` and `audit` are loops over chunks, with today's work on batches of 64 rows.
 A consumer prefetches a feature's word 96 entries ahead, and replaces the feature and prefetches its record 48 ahead. Before a row is read, all its entries must have been replaced, however many it has.
+Section 9 has a faster arrangement of these stages.
 They provide the interface in section 6 of exchange-formats.md. Code that is not a kernel uses these, in `rows/`:
 
     create_dictionary(sample: Rows) -> Dictionary                 encode_dictionary, decode_dictionary
@@ -359,22 +361,39 @@ The parts' block lists are concatenated, and `merge_summaries`, `merge_sketches`
 from the first 2^18 rows of that load. The rows, their order, the `BlockReference` and the block key stay, so **stored duals need no conversion**, and old versions audit and warm-start.
 It costs about today's load, once for each worker. A lost segment of an old partition can no longer be reproduced, because the old encoder is deleted; importing its file again gives the partition new blocks.
 
-## 9. Speed that remains to be won
+## 9. The fastest known kernels
 
-The fractions are of the prototype's pass on Criteo-like rows. Measure each change alone.
+They are `flat.py`, `sequential.py` and `rewrite.py` of `benchmarks/packed_blocks` in commit 5b5edb3, and [packed-blocks.md](packed-blocks.md#closing-the-gap) has their measurements and restrictions.
+**No frozen part changes.** Tiers, tiles of 32 rows in file order and the dictionary's size all stay. Build these, in the order of their gain:
 
-| Cost | Fraction | Change |
+| Change | Criteo-like, ns per row | Logs |
 |---|---|---|
-| Stalls at the prefetches of words and records | 21% | With two thirds of all features in the set, use the feature as its rank. With the next row, that measured 378 to 318 |
-| Decoding | 18% | Skip the targets if there is one dictionary and every target is its code plus 1: 59 to 50 ns |
-| Work on batches | 20% | Keep the dense sums of the old duals from the last pass; transform in float32; omit row sums that only steer |
-| Updates, with their atomics | 10% | Omit steps with a negligible gain. An earlier experiment kept its rounds with 18% of the updates in the last pass |
-| An evaluation's misses | | Keep the weights in an array of their own: 203 to 183 ns, including the copy |
-| Misses at the target size | About half | A dictionary of 2^20 codes leaves 5.9 uncoded entries of 9.1. Its codes would lead to shared records in the order of frequency, without a word. By estimate that saves 50 ns, and needs a sample of 3M rows |
+| **Ranked copies**, below: evaluation; pass | 164 to 126; 384 to 349 | 332 to 143; 517 to 354 |
+| An evaluation reads the shared weights from a float32 array, whose copy costs 3 to 10 | 195 to 164 | 365 to 332 |
+| Scans do not merge lists. The decoder gives each entry a byte with its row, by one store of 16 bytes for each row and list, and a scan is one loop over the entries | 231 to 206 | None |
+| A ring of three tiles, with one prefetch for every four private entries: evaluation; pass | 206 to 195; none | None; 553 to 517 |
+| Skip the targets if every target is its code plus 1 | 184 to 164 | None |
 
-**No numbering can make this pass 1.4 times faster than today's.** With every word and record in the cache it took 280 ns instead of 344, which is about today's time, and 246 without atomics and row sums too.
-The rest is sequential arithmetic. Going below it needs steps on several rows at once, in vectors. The format allows that: a chunk can take each lane from another tile, so that the rows of a vector are distant.
-It would need a safe step size, and all convergence tables. A worker may also rewrite its cached copies, for example with its own numbers, because a converted block is already such a copy.
+The last three are near the noise. So `decode_chunk` should return unmerged lists, and merging is a second function that only the pass calls. The sequential pass, which also has a float32 transform and 16-byte private records, was 0% to 13% faster than the chunk pass. Those two were not measured alone.
+
+A **ranked copy** of a block has the same layout, but each item of the uncoded list is the feature's rank in the job's numbering. A rank never exceeds its feature, so every width and offset stays.
+A consumer then reads no word of the bitmap. The prototype made copies in memory, and the following rules are *untried*:
+
+- A copy costs as much as two or three scans save. So a job with fewer, such as a refresh, reads the blocks themselves, and `BlockTable` has a flag for each block. A numbering that fits the cache needs no copies.
+- It is an unlinked file in the cache directory, which is mapped instead of its block. Memory stays the same, and the disk holds the rows twice. Without that space, the worker reads the blocks.
+- Adding blocks changes the ranks, and discards all copies. A copy's seed also depends on the numbering, so a stale tile fails its checksum.
+- Check 4 of section 7 and the filter for uncoded dense features need features. The first runs when the copy is made, and the second then compares ranks. `audit` never reads a copy.
+
+**Do not build steps on several rows at once.** With AVX2 they were 10% to 20% slower than sequential ones, and 8 neighbouring rows at once already kept a real dataset from converging.
+
+**The aims of 1.4 and 1.5 times today's speed are not reached.** With every word and weight in the cache, an evaluation still takes 100 ns, where the aim is 84. What remains:
+
+| Cost | Change |
+|---|---|
+| Atomic additions, 13% of a pass, and the other updates | Omit steps with a negligible gain (*untried*). An earlier experiment kept its rounds with 18% of the updates in the last pass |
+| Row sums and exact dense sums, 10% of a pass | Keep the dense sums of the old duals from the last pass, and omit row sums that only steer (*untried*) |
+| Misses of the records | Adjacent records for 2^20 frequent features gained at most 7% beyond ranked copies |
+| Words, in a job without ranked copies | With two thirds of all features in the set, use the feature as its rank: 378 to 318 ns, without targets. A dictionary of 2^20 codes leaves 5.9 uncoded entries of 9.1 on the logs (*untried*) |
 
 ## 10. Work packages
 

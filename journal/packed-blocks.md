@@ -1,6 +1,7 @@
 # Choosing the packed block format
 
 [packed-blocks-format.md](packed-blocks-format.md) is the result. The prototype is `benchmarks/packed_blocks` in commit 5ba6532, and was removed after it.
+Commit 5b5edb3 has it again, with the kernels of [Closing the gap](#closing-the-gap).
 Most measurements preceded the solver's error feedback.
 
 ## Problem
@@ -17,6 +18,8 @@ The aims were blocks that the kernels read in place, 70 bytes per row and 30 per
 | Evaluation 1.5 times faster | **1.5 to 2 times slower**, and 2.2 to 2.4 times on raw logs |
 | Small jobs no slower | **Missed for a repeated job**: each pass costs 2% to 33% more. A first job on the ads gains about 900 ns per row in its load |
 | No more rounds | Equal, within the noise |
+
+Later kernels, on cached tiles that hold ranks, evaluate as fast as today and need about 1.1 times today's time for a pass. Both aims remain missed.
 
 The format was adopted all the same. No layout within the memory aim was faster, the target size does not fit otherwise, and records in feature order make the exchange sequential:
 applying a model alone costs today's worker 45 to 60 ns per feature, and a target worker has 2.1 features per row.
@@ -123,6 +126,101 @@ Bounds, from one thread on 10M Criteo-like rows. Other processes disturbed this 
 So the misses are not all of it: with none, decoding and sequential arithmetic already take today's time. A larger dictionary would reduce only the misses.
 With 2^16, 2^18 and 2^20 codes from 3M rows, the logs have 9.1, 7.4 and 5.9 uncoded entries, and the Criteo-like rows 6.7, 5.0 and 3.6. The format allows 2^20, but no pass was built for them.
 
+## Closing the gap
+
+A second series asked what makes the pass 1.4 and the evaluation 1.5 times faster than today, before the format is built. **Nothing that was tried does.** The largest gain comes from removing the bitmap's word from every visit.
+The method is the same, at a load average of 20 to 80. `speed.py` in commit 5b5edb3 produces the main table.
+
+The new kernels take only the logistic loss without L1, dense columns, compact records and one dictionary whose codes are all private. They skip the valued entries that hash collisions within a row create,
+so their loss and dual sums are compared with today's only to a relative 1e-5. Their sum of squared steps is within 0.3% of the chunk pass's. Neither their exact updates nor their own rounds were checked.
+
+| Kernel | Design |
+|---|---|
+| Chunks | The prototype above |
+| Flat | No merge and no loop for each row. Each entry has a byte with its row, and one loop over a list adds to that row's sums. A ring has three tiles: one is consumed, the next has its records prefetched, and the last its words. Numbers are unpacked straight into the batch, and features of up to 30 bits in vectors |
+| Flat, 8 or 32 steps at once | The same, with vectorized steps on neighbouring rows, and the dense block column-major in float32 |
+| Sequential | The ring, merged rows and one step at a time. The dense transform is float32, and a private record is four float32 beside an array of changes |
+
+### Profile
+
+Samples of `perf` on 10M Criteo-like rows, as percentages. The cost of a miss appears at its prefetch.
+
+| | Flat evaluation, 141 ns | Flat pass, 379 ns | Sequential pass, 339 ns |
+|---|---|---|---|
+| The tile's misses, checksum and lists; the merge | 13 | 8 | 9; 2 |
+| Numbers and the batch | 10 | 4 | 4 |
+| Row sums, with `exp` and `log`, which were already vectorized | 11 | 4 | 5 |
+| Dense transform and exact dense sums | | 8 | 7 |
+| Sums and updates of records, ranks and their prefetches | 61 | 58 | 50, of which ranks and prefetches 30 |
+| Atomic additions | | 11 | 13 |
+| The steps | | 3 | 4 |
+
+So the steps themselves are 4%, and arithmetic on batches is a sixth of a pass.
+
+### Attempts
+
+Each row changes one thing from the row that it names. A cell is the median of three turns. Ranges are 10% to 30% wide, so a difference below 10% is not established.
+
+| | | 20M Criteo-like rows | 6.2M rows of logs |
+|---|---|---|---|
+| | **Evaluation**, today | 126 (117-137) | 152 (124-171) |
+| a | Chunks | 231 (199-234) | 365 (326-369) |
+| b | Flat, with a tile's prefetches in one burst | 206 | 360 |
+| c | b, with one prefetch for every four private entries | 195 | 365 |
+| d | c, with the shared weights in a float32 array. Copying them adds 3 and 10 | 164 (164-219) | 332 (316-406) |
+| | d, with a lookup of targets, which several dictionaries need | 184 | 332 |
+| e | **d, with ranks in the tiles** | **126 (118-146)** | **143 (134-211)** |
+| | e, with the records of 2^20 frequent features adjacent | 134 | 140 |
+| | e, with numbers in the order of first occurrence | 120 | 114 |
+| | d, with every word and weight in the cache, which gives wrong sums | 100 | 116 |
+| | **Pass**, today | 323 (319-326) | 312 (275-335) |
+| f | Chunks | 375 (369-417) | 577 (554-619) |
+| | f, with ranks in the tiles | 371 (315-398) | 373 (351-416) |
+| g | Flat, 32 steps at once; 8 | 423; 433 | 572; 610 |
+| h | Sequential, with two bursts of prefetches for each row | 387 | 553 |
+| i | h, with one prefetch for every four private entries | 384 (338-403) | 517 (513-564) |
+| | i, with the private changes added after each tile | 405 | 500 |
+| | i, without atomics, which loses updates | 380 | 470 |
+| j | **i, with ranks in the tiles** | **349 (285-395)** | **354 (340-355)** |
+| | j, with the records of 2^20 frequent features adjacent | 323 | 335 |
+| k | j, with numbers in the order of first occurrence | 346 | 353 |
+| | k, without atomics; the same with 32 steps at once | 325; 334 | 270; 326 |
+
+The Criteo-like passes were disturbed most, so the main variants were repeated without today's kernels. The last column spreads the logs' records over 4.5 GB, as on a target worker, by multiplying each word's rank by 10.
+It touches only a tenth of those records, so it has the target's misses in the TLB, but may have fewer in the cache.
+
+| | 10M Criteo-like rows: least; median of 7 turns | Logs in 4.5 GB: median of 3, within 3% |
+|---|---|---|
+| Evaluation: a | 184; 241 | 331 |
+| d | 142; 194 | 323 |
+| e | 108; 137 | 169 |
+| Pass: f | 343; 468 | 445 |
+| f, with ranks in the tiles | 309; 350 | 332 |
+| g, with 32 steps | 368; 512 | |
+| i | 322; 409 | 431 |
+| j | 286; 357 | 294 |
+
+Copying the tiles with ranks took 70 ns per row on the Criteo-like rows and 305 on the logs, in memory and at a load average of 70. **It pays after two or three scans.**
+A rank never exceeds its feature, so it fits the array's width, and a tile keeps its size. Float32 private weights changed the evaluation by 4%, within the noise.
+
+The order of first occurrence is today's. It gains nothing in a pass beyond ranks, and would make the exchange random again. Adjacent frequent records approximate a dictionary of 2^20 codes, from 3M rows, on top of ranks:
+they gain at most 7%. Without ranks in the tiles such a dictionary would also save a third of the words, which was not built.
+
+### Rounds with steps at once
+
+The chunk pass, with the updates of 8 or 32 neighbouring rows delayed until the last of them. The objectives are the first of the five under [Rounds](#rounds). Each is one run, and a dash is no certificate in 60 rounds.
+
+| Dataset, workers x threads | Today | 8 rows | 32 rows | 32 rows, with a sequential dense block |
+|---|---|---|---|---|
+| frappe, 4 x 1 | 8, 9, 22, 13 | 8, 9, 22, 13 | 8, 9, 22, 13 | 8, 9, 22, 13 |
+| ag_news, 4 x 1 | 6, 8 | 6, 8 | 6, 8 | 6, 8 |
+| criteo, 4 x 1 | 9, 14, 33 | 9, 13, 36 | 9, 13, **57** | 9, 13, **48** |
+| goodbooks, 1 x 4 | 6, 11 | 6, 9 | 6, **-** | 6, **-** |
+| book_crossing, 4 x 1 | 9, 10, 31 | 8, **26, -** | **25, -, -** | **25, -, -** |
+
+Vector steps on neighbouring rows are thus both slower and unsafe. Lanes from distant tiles might keep the rounds, but have the same loads and stores.
+Not tried: hardware gathers on a column-major tile, fixed columns of hashed tables, and omitting negligible steps. The first two change only the coded entries and not the misses or the atomics.
+
 ## Dictionaries
 
 | Uncoded entries per row | Criteo-like | Logs |
@@ -184,13 +282,15 @@ Only the rows for criteo with 4 threads, book_crossing and goodbooks were repeat
 | Two tiles per thread make a feature spread, like today's two runs | Today counts every eighth row. Goodbooks took 10 rounds instead of 9, and criteo with L1 43 to 46 instead of 39. With 16 tiles they take 8 and 40 |
 | Prefetches in three bursts per row hide half of the misses, as in the loop above | The pass went from 1.42 to 1.36 times today's, which is within the noise |
 | A fixed prefetch distance has always replaced a row's features | A first row with over 48 uncoded entries read out of bounds |
+| The latency of sequential steps limits the pass | The steps are 4% of it. Adding to a row's sums in memory costs more than vector steps save |
+| A pass with all records in a small range shows the cost of its misses | With five threads, the atomics then contend: 840 to 1,460 ns on the logs. That bound needs one thread |
+| The bitmap is cheap, because direct records were no faster on a target worker | Those took 17 GB. With ranks in the tiles and records in 4.5 GB, a visit saves 110 to 150 ns |
 
 ## Rejected by reasoning
 
 | Option | Why not |
 |---|---|
-| 16 steps at once | It needs tiles of distant rows, so a permutation, and has no safe step size. An earlier experiment took 11 rounds instead of 8 with repeated rows |
-| Rewriting a cached block with the worker's numbers | Ranks change at every refresh, which has only one pass. The format still allows it |
+| Rewriting a cached block with the worker's numbers | Ranks change at every refresh, which has only one pass. For longer jobs, [Closing the gap](#closing-the-gap) reversed this |
 | Verifying a file only when it is mapped | Evicted pages are read again, so a failing disk could make a gap false |
 | One block for each interval or attribute value | An unsorted file would have hundreds of times as many blocks, and lose its order |
 | Masks for `--where` in every round | 4% of the rows occur in 73% of the tiles |
