@@ -92,3 +92,17 @@ and a complete run would take about 13 to 18. The first run was stopped after 85
 - Run 1 had one suspension and five absences in the cold stage, without any injected fault. Its rounds ended at 188, 228, 260, 291 and 322 s, and those of run 2 at 32, 62, 86, 111 and 136 s.
   A reload of the rows would explain the late first round and the 9 GB more, but the logs were not kept.
 - The rounds of run 2 add up to: `workers` 69 s (`pass` 39, `decode` 17, `encode` 7, `push` 5), `step` 39, `sum` 14 and `fsync` 12. Two servers do the work of the target's 128.
+
+## The miniature at 1c7a353
+
+One refresh instead of three, and a busier host, which delayed the first two runs most. Run 1 of 5937996 failed: its import exited with status 4 after 57 s, with 465 refused reads.
+
+| Commit, run | Cold import/job/read, s | Refresh | Undisturbed | Preemption | Audit | Rounds | Core-seconds | Cold: refused reads, absences | Preemption: suspensions |
+|---|---|---|---|---|---|---|---|---|---|
+| 1c7a353, 1 | 41.9/45.4/13.5 | 4.3/22.7/10.7 | 2.2/20.3/9.0 | 2.8/30.7/7.9 | 18.8 | 6/3/3/3 | 1797/561/509/680/396 | 207, 0 | 16 |
+| 5937996, 2 | 40.9/41.9/4.2 | 2.3/18.6/2.9 | 3.1/15.3/4.1 | 4.5/31.8/2.8 | 12.6 | 7/3/3/3 | 1742/418/448/638/294 | 86, 12 | 26 |
+| 1c7a353, 2 | 37.2/50.1/8.7 | 2.8/21.6/8.8 | 2.5/12.7/7.7 | 2.2/33.5/7.9 | 16.7 | 7/3/2/4 | 2039/645/489/833/393 | 87, 0 | 32 |
+| 5937996, 3 | 43.5/42.5/3.2 | 3.4/18.0/3.4 | 2.2/17.1/4.1 | 2.7/28.9/3.6 | 15.3 | 6/3/3/3 | 1890/453/493/649/362 | 95, 35 | 27 |
+| 1c7a353, 3 | 37.8/31.8/8.8 | 2.1/15.9/6.2 | 2.2/11.8/5.9 | 1.4/20.8/5.9 | 11.2 | 6/3/3/3 | 1638/496/445/589/259 | 38, 5 | 16 |
+
+The read phase regressed: 151 to 253 core-seconds against 65 to 85, for the same bytes. It was not profiled. Every audit passed, and no node logged a traceback.
