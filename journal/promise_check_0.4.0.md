@@ -79,3 +79,33 @@ Two tests changed their outcome only because other message timings shifted their
   strict, and was undone: the test names the outcome of each seed, and requires an interruption in all 48. Later changes moved the simulator's draws, so it passes, but the cause remains in the rule that closes an attempt.
 
 Of 33 earlier reproductions, 30 pass. One is a `declare-lost` after a rollback, outside the fault model. Two are rolling upgrades, which no longer exist, and pass if all nodes stop together.
+
+## Second check: error feedback, and the rules for leaders and links
+
+Another model checked [error feedback](error-feedback.md) and [the rules for leaders and links](partial-partitions.md), which it had not written.
+It used the recorder and the rules above, on one loaded machine, and found no lost commit and no wrong answer.
+
+| Check | Commit | Result |
+|---|---|---|
+| Nine runs of 70 s, with the layouts and faults above | e363387 | 175,000 checks, no violation |
+| The same for 130 s, with new seeds | 1c7a353 | 409,000 checks, no violation. Where progress is promised, a commit took at most 4.7 s. Recovery took at most 8.2 s |
+| Simulator: 500 new seeds; 1,800 and 900 divided among no extension and each of the five | e363387; 74234cf; 1c7a353 | No failure |
+| Promise 5: 3 of 10 workers cut off from all nodes three times, and from the servers once, in a `cocoa+` job | 74234cf | Their blocks moved in 0.42 to 0.66 s, with a deadline of 1 s |
+| The same job with the leader cut off from etcd, and with two random sets of broken links | 74234cf | No commit for 1.7, 1.5 and 3.6 s |
+| 30 random warm starts, with recomputed objectives | 74234cf | All bounds and audits hold. Six jobs, with `cocoa+` or a selection of penalties, reached `max_rounds=80` |
+| 576 jobs in one process on unusual rows, with absent and slow workers and moved blocks in 15 rounds | e363387, 74234cf | All checked bounds hold, and 3,828 steps with pending slopes pass their audit. 80 jobs were uncertified after 150 rounds: 73 also without faults, and the others took 98 to 144 then |
+| Logistic, hinge and lasso jobs of 5937996, killed while workers were paused, and continued with further pauses | 74234cf | The last old version and the certified one pass their audit |
+
+The timing of promise 5 and the warm starts were not repeated on 1c7a353.
+
+The review found no gap that depends on the feedback: pending slopes change the next weights and the target of a repair, and the bounds use the exact `v`.
+The new timeouts choose leaders and servers, and decide no commit.
+
+| Find | Fix |
+|---|---|
+| If the registration of an earlier `--node-id` had a drained leader's address, the leader passed the lease to itself in an endless loop, and the cluster had no leader | Its own address is no successor (5d8f17b) |
+| The simulator accepted `is_weights_only` on any version, and then omitted its rows from the durability check. A mutation that released the rows of all older certified versions passed 8 of 8 seeds | The history check restricts the flag, and 4 of those seeds fail (74234cf) |
+| Two tests of relayed copies had begun to fail the source's probes too, so they no longer met a source that answers probes but no reads | They have their former fault again (74234cf) |
+
+Since af96bf6 no fault test was deleted, and no limit or seed was relaxed. Three tests of known issues became assertions with the same limits.
+Two of those have a more exact fault: the cut link of a relay also drops the new probes, and connect timeouts come from the TCP transport.
