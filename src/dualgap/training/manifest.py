@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from dualgap.protocol.records import BlockList, BlockReference, Partition
+from dualgap.rows.decay import Decay
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.solver.local.matrix import BlockSelection
 from dualgap.solver.parameters import ShardStep
@@ -49,7 +50,11 @@ class Plan(msgspec.Struct, frozen=True):
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """block_id is the block's index in one job; key identifies its duals across jobs."""
+    """block_id is the block's index in one job; key identifies its duals across jobs.
+
+    decay, if any, multiplies weight_scale for each row. If it differs from that of the previous
+    job, the statistics have the key twice: once retired, with the previous decay.
+    """
 
     block_id: int
     key: int
@@ -58,13 +63,15 @@ class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
     weight_scale: float = 1.0
     is_retired: bool = False
     has_sampling_offset: bool = False
+    decay: Decay | None = None
 
 
 def select_block(block: Block) -> BlockSelection:
     scale, rate = block.weight_scale, block.negative_sampling_rate
     if block.has_sampling_offset:
-        return BlockSelection(block.key, (scale, scale), block.is_retired, abs(math.log(rate)))
-    return BlockSelection(block.key, (scale / rate, scale), block.is_retired)
+        shift = abs(math.log(rate))
+        return BlockSelection(block.key, (scale, scale), block.is_retired, shift, block.decay)
+    return BlockSelection(block.key, (scale / rate, scale), block.is_retired, 0.0, block.decay)
 
 
 class DualGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):

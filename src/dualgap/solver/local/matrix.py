@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.rows.decay import Decay
 from dualgap.rows.sparse_rows import Rows
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers
@@ -67,12 +68,14 @@ class BlockSelection(NamedTuple):
     """A block's key, the factors of its negative and positive weights, and a term of its margins.
 
     A retired block has left the job's rows, and its statistics are subtracted.
+    decay has a further factor for each interval of the block's times, which is 0 for expired rows.
     """
 
     key: int
     weight_scales: tuple[float, float] = (1.0, 1.0)
     is_retired: bool = False
     margin_shift: float = 0.0
+    decay: Decay | None = None
 
 
 class BlockGroup(NamedTuple):
