@@ -31,10 +31,16 @@ class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
     """Blob: the blocks of one partition, in file order.
 
     row_digests has the digest of all rows up to the end of each block. It is empty before 0.4.0.
+    dictionary is that of all blocks, and empty for blocks of formats 1 and 3.
+    If the rows have times, interval_ranges has the first and the last interval of each block.
+    If they have several intervals, interval_summaries has one summary for each, ascending.
     """
 
     blocks: tuple[BlockReference, ...]
     row_digests: tuple[int, ...] = ()
+    dictionary: Digest = ""
+    interval_ranges: tuple[tuple[int, int], ...] = ()
+    interval_summaries: tuple[RowSummary, ...] = ()
 
 
 class FilePath(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -65,6 +71,9 @@ class Partition(msgspec.Struct, frozen=True):
     name is the path at the first import. paths are those of the last import that listed a file with
     all rows, and empty for a matrix. has_alphabetical_order means that release 0.1.0, which did not
     sort files naturally, gave the partition its position.
+
+    dictionary is that of the block list. extra_label_names and attribute_names ascend, as in the
+    blocks. interval_row_counts has each interval's start and row count, if the rows have times.
     """
 
     identity: str
@@ -80,6 +89,10 @@ class Partition(msgspec.Struct, frozen=True):
     is_appended: bool = False
     paths: tuple[FilePath, ...] = ()
     has_alphabetical_order: bool = False
+    dictionary: Digest = ""
+    extra_label_names: tuple[str, ...] = ()
+    attribute_names: tuple[str, ...] = ()
+    interval_row_counts: tuple[tuple[int, int], ...] = ()
 
     @property
     def workers(self) -> tuple[str, ...] | None:
@@ -104,6 +117,9 @@ class Dataset(msgspec.Struct, frozen=True):
 
     earlier_specifications has, by options_digest, those of the partitions that were stored before
     the dataset gained a column or a cross.
+
+    time_resolution is the length of an interval in seconds, or 0 if the rows have no times.
+    Intervals that start before min_interval have expired.
     """
 
     record_version: ClassVar[int] = 3
@@ -111,6 +127,8 @@ class Dataset(msgspec.Struct, frozen=True):
     partitions: tuple[Partition, ...]
     used_selectors: dict[str, tuple[str, ...]] = {}
     earlier_specifications: dict[str, FeatureSpecification] = {}
+    time_resolution: int = 0
+    min_interval: int | None = None
 
     def get_specification(self, partition: Partition) -> FeatureSpecification:
         """Return one with the columns and crosses that partition was read with."""

@@ -1,12 +1,23 @@
 """Labelled sparse rows in memory."""
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.runtime.kernels import compile_lazy_kernel
+
+
+class Attribute(NamedTuple):
+    """Row i has values[indices[i]], and b"" means missing.
+
+    values are distinct and in any order, and may include some that no row has.
+    """
+
+    values: tuple[bytes, ...]
+    indices: NDArray[np.int32]
 
 
 @dataclass(frozen=True, eq=False)
@@ -18,6 +29,8 @@ class Rows:
     are finite. Weights are finite and positive. Arrays are contiguous and may be read-only.
 
     base_margins, which users call offsets, are finite terms of the margins. None means all 0.
+    times are the starts of the rows' intervals, in seconds since 1970 UTC. An extra label is
+    finite, or NaN if it is missing. A partition has the names of its extra_labels and attributes.
     """
 
     binary_offsets: NDArray[np.int64]
@@ -28,6 +41,9 @@ class Rows:
     labels: NDArray[np.float64]
     weights: NDArray[np.float64]
     base_margins: NDArray[np.float64] | None = None
+    times: NDArray[np.int64] | None = None
+    extra_labels: tuple[NDArray[np.float64], ...] = ()
+    attributes: tuple[Attribute, ...] = ()
 
     @property
     def row_count(self) -> int:
@@ -51,15 +67,39 @@ class Rows:
 
 
 def concatenate_rows(parts: Sequence[Rows]) -> Rows:
-    """Return the rows of all parts in order. A single part is returned without a copy."""
+    """Return the rows of all parts in order. A single part is returned without a copy.
+
+    times, extra_labels and attributes are dropped unless every part with rows has as many.
+    """
+    parts = [part for part in parts if part.row_count] or parts[:1]
     if len(parts) == 1:
         return parts[0]
-    return collect_rows(
+    rows = collect_rows(
         parts,
         row_count=sum(part.row_count for part in parts),
         binary_capacity=sum(len(part.binary_indices) for part in parts),
         valued_capacity=sum(len(part.valued_indices) for part in parts),
     )
+    if len({(p.times is None, len(p.extra_labels), len(p.attributes)) for p in parts}) != 1:
+        return rows
+    times = [part.times for part in parts if part.times is not None]
+    extra_labels = zip(*(part.extra_labels for part in parts), strict=True)
+    attributes = zip(*(part.attributes for part in parts), strict=True)
+    return replace(
+        rows,
+        times=np.concatenate(times) if times else None,
+        extra_labels=tuple(map(np.concatenate, extra_labels)),
+        attributes=tuple(map(_concatenate_attributes, attributes)),
+    )
+
+
+def _concatenate_attributes(parts: Sequence[Attribute]) -> Attribute:
+    positions: dict[bytes, int] = {}
+    indices = []
+    for part in parts:
+        mapping = [positions.setdefault(value, len(positions)) for value in part.values]
+        indices.append(np.array(mapping, np.int32)[part.indices])
+    return Attribute(tuple(positions), np.concatenate(indices))
 
 
 def collect_rows(
@@ -67,6 +107,7 @@ def collect_rows(
 ) -> Rows:
     """Concatenate a stream of exactly row_count rows, holding one part at a time.
 
+    The result has no times, extra_labels or attributes.
     The capacities are upper bounds on the entry counts. Unused capacity is never written, so it
     occupies no physical memory.
     """
@@ -117,6 +158,28 @@ def slice_rows(rows: Rows, start: int, stop: int) -> Rows:
         rows.labels[start:stop],
         rows.weights[start:stop],
         None if rows.base_margins is None else rows.base_margins[start:stop],
+        None if rows.times is None else rows.times[start:stop],
+        tuple(labels[start:stop] for labels in rows.extra_labels),
+        tuple(Attribute(values, indices[start:stop]) for values, indices in rows.attributes),
+    )
+
+
+def select_rows(rows: Rows, is_selected: NDArray[np.bool_]) -> Rows:
+    """Return a copy of the rows for which is_selected is true."""
+    binary_lengths, valued_lengths = np.diff(rows.binary_offsets), np.diff(rows.valued_offsets)
+    valued_entries = is_selected.repeat(valued_lengths)
+    return Rows(
+        np.append(0, binary_lengths[is_selected].cumsum()),
+        rows.binary_indices[is_selected.repeat(binary_lengths)],
+        np.append(0, valued_lengths[is_selected].cumsum()),
+        rows.valued_indices[valued_entries],
+        rows.values[valued_entries],
+        rows.labels[is_selected],
+        rows.weights[is_selected],
+        None if rows.base_margins is None else rows.base_margins[is_selected],
+        None if rows.times is None else rows.times[is_selected],
+        tuple(labels[is_selected] for labels in rows.extra_labels),
+        tuple(Attribute(values, indices[is_selected]) for values, indices in rows.attributes),
     )
 
 

@@ -10,9 +10,9 @@ import numpy as np
 
 from dualgap.errors import InvalidInputError
 from dualgap.rows.byte_planes import compress_bytes, decompress_bytes
+from dualgap.runtime.intrinsics import count_trailing_zeros
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Bytes, Indices, Integers
-from dualgap.solver.kernels.intrinsics import count_trailing_zeros
 
 _MAX_VARINT_SIZE = 10
 _COUNT = struct.Struct("<Q")

@@ -7,8 +7,8 @@ import math
 
 import numpy as np
 
+from dualgap.runtime.intrinsics import cast_to_bits, cast_to_float, fuse_multiply_add
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.intrinsics import cast_to_bits, cast_to_float, fuse_multiply_add
 
 # log(2) in two parts. The first has trailing zero bits, so its product with an exponent is exact.
 _LOG2_HIGH, _LOG2_LOW = 6.93147180369123816490e-01, 1.90821492927058770002e-10

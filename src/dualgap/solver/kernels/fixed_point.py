@@ -13,8 +13,8 @@ row_count * fraction_scale <= 2^61 bounds the low limb. Differences need one mor
 import math
 from typing import NamedTuple
 
+from dualgap.runtime.intrinsics import cast_to_bits, fuse_multiply_add
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.intrinsics import cast_to_bits, fuse_multiply_add
 
 EPSILON = 2.0**-52
 MAX_SUM = 2.0**61

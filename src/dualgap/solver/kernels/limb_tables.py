@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from dualgap.runtime.intrinsics import prefetch_element
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Indices, Integers
 from dualgap.solver.kernels.codecs import (
@@ -15,7 +16,6 @@ from dualgap.solver.kernels.codecs import (
     encode_indices,
     encode_integers,
 )
-from dualgap.solver.kernels.intrinsics import prefetch_element
 from dualgap.solver.kernels.numbering import MISSING
 
 _LOOKAHEAD = 32

@@ -2,9 +2,9 @@
 
 import numpy as np
 
+from dualgap.runtime.intrinsics import prefetch_element
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Indices, Integers, extend_array
-from dualgap.solver.kernels.intrinsics import prefetch_element
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 
 MISSING = np.uint32(2**32 - 1)

@@ -14,9 +14,9 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
+from dualgap.runtime.intrinsics import build_broadcast, call_llvm, get_address
 from dualgap.runtime.kernels import compile_inline_kernel
 from dualgap.solver.kernels.arrays import Floats
-from dualgap.solver.kernels.intrinsics import call_llvm, get_address
 
 LANE_COUNT = 8
 Vector: TypeAlias = Any
@@ -48,11 +48,6 @@ def _shuffle_lanes(builder: Any, first: Any, second: Any, lanes: Iterable[int]) 
     return builder.shuffle_vector(first, second, _create_constant(cgutils.int32_t, lanes))
 
 
-def _broadcast_scalar(builder: Any, value: Any, count: int) -> Any:
-    vector = builder.insert_element(ir.VectorType(value.type, 1)(None), value, cgutils.int32_t(0))
-    return _shuffle_lanes(builder, vector, vector, [0] * count)
-
-
 @_define_intrinsic
 def create_zeros(typing_context: Any, dtype: Any, lane_count: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -69,7 +64,7 @@ def load_lanes(typing_context: Any, array: Any, start: Any, count: Any) -> Any:
         vector = context.get_value_type(signature.return_type)
         address = get_address(context, builder, signature, arguments, vector)
         lanes, alignment = _create_constant(cgutils.intp_t, range(LANE_COUNT)), cgutils.int32_t(1)
-        mask = builder.icmp_signed("<", lanes, _broadcast_scalar(builder, arguments[2], LANE_COUNT))
+        mask = builder.icmp_signed("<", lanes, build_broadcast(builder, arguments[2], LANE_COUNT))
         name = f"llvm.masked.load.v{LANE_COUNT}f64.p0"
         return call_llvm(builder, name, vector, address, alignment, mask, vector(None))
 
@@ -142,7 +137,7 @@ def _define_arithmetic(build: Callable[[Any, Any, Any], Any]) -> Any:
         def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
             first, second = arguments
             if right != left:
-                second = _broadcast_scalar(builder, second, left.count)
+                second = build_broadcast(builder, second, left.count)
             return build(builder, first, second)
 
         return left(left, left if right == left else left.dtype), generate_code

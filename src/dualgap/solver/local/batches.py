@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from dualgap.runtime.intrinsics import create_pointer, prefetch_address, prefetch_element
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.certificate.row_sums import (
     CURVATURE_SUM,
@@ -25,7 +26,6 @@ from dualgap.solver.certificate.row_sums import (
 )
 from dualgap.solver.kernels.arrays import Flags, Floats, Integers
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
-from dualgap.solver.kernels.intrinsics import create_pointer, prefetch_address, prefetch_element
 from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
     create_zeros,

@@ -19,10 +19,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from dualgap.runtime.intrinsics import add_element
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Records
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
-from dualgap.solver.kernels.intrinsics import add_element
 from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
     create_zeros,

@@ -10,9 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.rows.sparse_rows import Rows
+from dualgap.runtime.intrinsics import create_pointer
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Indices, Integers, Words
-from dualgap.solver.kernels.intrinsics import create_pointer
 from dualgap.solver.local.matrix import (
     BASE_MARGINS_ADDRESS,
     OFFSETS_ADDRESS,

@@ -21,9 +21,9 @@ from numpy.typing import NDArray
 
 from dualgap.rows.decay import Decay
 from dualgap.rows.sparse_rows import Rows
+from dualgap.runtime.intrinsics import create_pointer
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers
-from dualgap.solver.kernels.intrinsics import create_pointer
 from dualgap.solver.kernels.numbering import FeatureNumbering
 from dualgap.solver.kernels.threads import Threads
 

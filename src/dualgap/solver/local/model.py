@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dualgap.runtime.intrinsics import prefetch_element
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import (
     Buffer,
@@ -17,7 +18,6 @@ from dualgap.solver.kernels.arrays import (
     allocate_aligned,
 )
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
-from dualgap.solver.kernels.intrinsics import prefetch_element
 from dualgap.solver.kernels.limb_tables import (
     decode_tables,
     encode_tables,

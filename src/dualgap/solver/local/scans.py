@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dualgap.runtime.intrinsics import add_element
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import add_factor_rows
@@ -19,7 +20,6 @@ from dualgap.solver.kernels.fixed_point import (
     ProductScales,
     split_product,
 )
-from dualgap.solver.kernels.intrinsics import add_element
 from dualgap.solver.local.batches import (
     ADDRESS,
     BASE_MARGIN,

@@ -14,8 +14,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dualgap.runtime.intrinsics import cast_to_bits, cast_to_float
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.intrinsics import cast_to_bits, cast_to_float
 from dualgap.solver.parameters import ProximalParameters
 
 _EXPONENT_MASK, _ONE_BITS = 0x7FF << 52, 1023 << 52

@@ -11,6 +11,8 @@ from numba.extending import intrinsic
 
 from dualgap.runtime.kernels import compile_inline_kernel
 
+INT32, INT64 = ir.IntType(32), ir.IntType(64)
+
 
 def call_llvm(builder: Any, name: str, result_type: Any, *arguments: Any) -> Any:
     function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
@@ -25,12 +27,35 @@ def get_address(context: Any, builder: Any, signature: Any, arguments: Any, poin
     return builder.bitcast(builder.gep(array.data, [arguments[1]]), pointee.as_pointer())
 
 
+def build_load(builder: Any, address: Any, value_type: Any) -> Any:
+    """Emit an unaligned load from an integer address."""
+    return builder.load(builder.inttoptr(address, value_type.as_pointer()), align=1)
+
+
+def build_store(builder: Any, address: Any, value: Any) -> None:
+    """Emit an unaligned store to an integer address."""
+    builder.store(value, builder.inttoptr(address, value.type.as_pointer()), align=1)
+
+
+def build_broadcast(builder: Any, scalar: Any, count: int) -> Any:
+    vector = builder.insert_element(ir.VectorType(scalar.type, count)(None), scalar, INT32(0))
+    return builder.shuffle_vector(vector, vector, ir.VectorType(INT32, count)([0] * count))
+
+
+def _build_prefetch(builder: Any, address: Any, is_write: bool, locality: int) -> None:
+    """A locality of 3 fills every cache level, and 2 omits the first. 1 selects the data cache."""
+    pointer = builder.inttoptr(address, cgutils.voidptr_t)
+    constants = map(INT32, (int(is_write), locality, 1))
+    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, *constants)
+
+
+def _build_atomic_or(builder: Any, address: Any, bits: Any) -> None:
+    builder.atomic_rmw("or", builder.inttoptr(address, INT64.as_pointer()), bits, "monotonic")
+
+
 def _type_prefetch(typing_context: Any, address: Any, is_write: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        pointer = builder.inttoptr(arguments[0], cgutils.voidptr_t)
-        # The last two constants mean: into every cache level, data cache.
-        constants = map(cgutils.int32_t, (int(is_write.literal_value), 3, 1))
-        call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, *constants)
+        _build_prefetch(builder, arguments[0], is_write.literal_value, 3)
         return context.get_dummy_value()
 
     return types.void(types.int64, is_write), generate_code
@@ -65,6 +90,13 @@ def _define_unary(signature: Any, build: Callable[[Any, Any], Any]) -> Any:
     return intrinsic(type_operation)
 
 
+def _define_binary(signature: Any, build: Callable[[Any, Any, Any], Any]) -> Any:
+    def type_operation(typing_context: Any, left: Any, right: Any) -> Any:
+        return signature, lambda context, builder, _, arguments: build(builder, *arguments)
+
+    return intrinsic(type_operation)
+
+
 def _type_multiply_add(typing_context: Any, left: Any, right: Any, addend: Any) -> Any:
     signature = types.float64(types.float64, types.float64, types.float64)
     return signature, lambda context, builder, _, arguments: builder.fma(*arguments)
@@ -89,6 +121,51 @@ cast_to_bits: Callable[[float], int] = _define_unary(
 cast_to_float: Callable[[Any], float] = _define_unary(
     types.float64(types.int64), lambda builder, value: builder.bitcast(value, ir.DoubleType())
 )
+# cast_to_single(bits) is the float32 in the low 32 bits.
+cast_to_single: Callable[[Any], float] = _define_unary(
+    types.float32(types.int64),
+    lambda builder, bits: builder.bitcast(builder.trunc(bits, INT32), ir.FloatType()),
+)
+count_leading_zeros: Callable[[Any], int] = _define_unary(
+    types.int64(types.int64), lambda builder, value: builder.ctlz(value, cgutils.false_bit)
+)
+count_ones: Callable[[Any], int] = _define_unary(
+    types.int64(types.int64), lambda builder, value: builder.ctpop(value)
+)
+prefetch_to_level_2: Callable[[Any], None] = _define_unary(
+    types.void(types.int64), lambda builder, address: _build_prefetch(builder, address, False, 2)
+)
+# load_word(address) and store_word(address, word) access an unaligned int64.
+load_word: Callable[[Any], int] = _define_unary(
+    types.int64(types.int64), lambda builder, address: build_load(builder, address, INT64)
+)
+store_word: Callable[[Any, Any], None] = _define_binary(
+    types.void(types.int64, types.int64), build_store
+)
+# set_bits(address, bits) is an atomic OR on an aligned int64.
+set_bits: Callable[[Any, Any], None] = _define_binary(
+    types.void(types.int64, types.int64), _build_atomic_or
+)
+# copy_line(target, source) copies 64 bytes.
+copy_line: Callable[[Any, Any], None] = _define_binary(
+    types.void(types.int64, types.int64),
+    lambda builder, target, source: build_store(
+        builder, target, build_load(builder, source, ir.VectorType(INT64, 8))
+    ),
+)
+# fill_bytes(address, byte) stores 16 copies of a uint8.
+fill_bytes: Callable[[Any, Any], None] = _define_binary(
+    types.void(types.int64, types.uint8),
+    lambda builder, address, byte: build_store(
+        builder, address, build_broadcast(builder, byte, 16)
+    ),
+)
+
+
+@compile_inline_kernel
+def get_array_address(array: Any) -> int:
+    """The caller must keep a reference to array for as long as it uses the address."""
+    return np.int64(array.ctypes.data)  # type: ignore[return-value]
 
 
 @compile_inline_kernel

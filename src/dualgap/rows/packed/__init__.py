@@ -1,0 +1,1 @@
+"""Block format 4, which journal/packed-blocks-format.md specifies."""
