@@ -29,8 +29,9 @@ Export ran to a `file://` URI only. etcd, Java with TLS, and the removal of rows
 | Loading `model.onnx` failed with "File is not a zip file" | The error names the readable formats |
 | Java refused a model with "version 4 does not use hashing version 4" | The error omits the model's version |
 
-Matching paths also names a version that has other rows from a reused path, which is the safe error for an erasure. It still misses a file that both grew and was
-renamed. Row identities would find that one, but plans omit them. An active job is not named, and a repeated deletion names nothing; the manual says all three.
+Matching paths also names a version that has other rows from a reused path, which is the safe error for an erasure. It still missed a file that both grew and was
+renamed, so plans now keep each row identity without its anchors (about 60 bytes), and an equal first row matches too. Two matrices of the test began with the same 20 rows, and were given distinct ones.
+An active job is not named, and a repeated deletion names nothing; the manual says both.
 
 A row without a feature column gets "table has 0 columns named 'city'; expected 1". JSON encoders that omit nulls will meet it. It was left, because tables share that message.
 

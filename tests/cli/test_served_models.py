@@ -155,7 +155,18 @@ def test_deletion_names_versions_with_another_import_of_the_file(client, run_com
     assert {version.model for version in holders} == {"shorter", "grown", "copy"}
 
     for seed, name in enumerate(["first-matrix", "second-matrix"]):
-        client.import_matrix(name, np.eye(20 + seed), np.arange(20 + seed) % 2)
+        client.import_matrix(name, np.eye(20) * (1 + seed), np.arange(20) % 2)
         client.train_model(name, name, **OPTIONS)
     holders = client.delete_partitions("first-matrix").holding_versions
     assert {version.model for version in holders} == {"first-matrix"}
+
+
+def test_deletion_names_a_version_whose_file_has_since_grown_and_moved(client, run_command):
+    rows = [f"{index % 2},visitor-{index}\n" for index in range(200)]
+    for name, row_count in ("current", 100), ("rotated", 200):
+        Path(f"{name}.csv").write_text("click,user\n" + "".join(rows[:row_count]))
+        run_command(f"import {name}.csv --dataset rotation --label-column click")
+        client.train_model(name, "rotation", **OPTIONS)
+        Path(f"{name}.csv").unlink()
+    holders = client.delete_partitions("rotation").holding_versions
+    assert {version.model for version in holders} == {"current", "rotated"}

@@ -1,4 +1,4 @@
-"""Keys that the partitions of one file share, whatever its length and read options were."""
+"""Keys that the partitions of one file share, whatever its length, path or read options."""
 
 from collections.abc import Iterable
 
@@ -6,6 +6,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from dualgap.protocol.records import FilePath, Partition
+from dualgap.rows.row_identity import RowIdentity
 
 
 class PartitionSource(msgspec.Struct, frozen=True):
@@ -14,27 +15,27 @@ class PartitionSource(msgspec.Struct, frozen=True):
     identity: str
     name: str
     paths: tuple[FilePath, ...] = ()
+    row_identity: RowIdentity | None = None
 
 
 def compute_trained_keys(partitions: Iterable[PartitionSource]) -> frozenset[int]:
     return frozenset(
         key
         for part in partitions
-        for key in _hash_source(
-            part.identity, [path.resolved for path in part.paths] or [part.name]
-        )
+        for key in _hash_source(part, [path.resolved for path in part.paths] or [part.name])
     )
 
 
 def compute_deleted_keys(partitions: Iterable[Partition]) -> frozenset[int]:
-    """A matrix has no paths, so only its content can match."""
+    """A matrix has no paths, so only its content and first row can match."""
     keys = set[int]()
     for part in partitions:
         names = [name for path in part.paths for name in (part.name, path.resolved, *path.aliases)]
-        keys.update(_hash_source(part.identity, names))
+        keys.update(_hash_source(part, names))
     return frozenset(keys)
 
 
-def _hash_source(identity: str, paths: Iterable[str]) -> list[int]:
-    content_digest = identity.partition("-")[0]
-    return [xxh3_64_intdigest(text.encode()) for text in (content_digest, *paths)]
+def _hash_source(partition: Partition | PartitionSource, paths: Iterable[str]) -> list[int]:
+    content_digest = partition.identity.partition("-")[0]
+    keys = [xxh3_64_intdigest(text.encode()) for text in (content_digest, *paths)]
+    return keys + ([partition.row_identity.first_row_hash] if partition.row_identity else [])

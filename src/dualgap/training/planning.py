@@ -168,7 +168,8 @@ def _remove_offset_bins(partitions: Sequence[Partition]) -> list[Partition]:
 
 def _remove_sketches(partition: Partition) -> Partition:
     summary = replace(partition.summary, feature_sketch=UNKNOWN_SKETCH)
-    return replace(partition, summary=summary, row_identity=None)
+    identity = partition.row_identity and replace(partition.row_identity, anchors=b"")
+    return replace(partition, summary=summary, row_identity=identity)
 
 
 def _has_obsolete_correction(plan: Plan) -> bool:

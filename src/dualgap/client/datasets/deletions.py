@@ -17,7 +17,7 @@ from dualgap.protocol.source_keys import compute_deleted_keys
 class DeletionResult:
     """If is_lost, the dataset was deleted without its record, so its partitions are unknown.
 
-    holding_versions retain rows of a file with the content or a path of a deleted partition.
+    holding_versions retain a file with the content, a path or the first row of a deleted partition.
     """
 
     deleted: tuple[Partition, ...] = ()
