@@ -21,4 +21,4 @@ its words. It is scored, because `--no-label` declares a file without a header. 
 these values, and a header in a file with other wholly unique lines. `docs/input.md` states the rule, and
 `test_header_above_one_row_of_text_is_not_scored` is expected to fail.
 
-Replaced by the rule of [scoring-without-weights.md](../scoring-without-weights.md). `test_header_that_names_a_column_like_one_of_its_values_is_not_scored` has what remains.
+Replaced by the rule of [scoring-without-weights.md](../scoring-without-weights.md). It also has the proof that the remaining inputs are undecidable.

@@ -145,7 +145,7 @@ def test_header_above_text_columns_is_not_scored(path, header, row, row_count):
 @pytest.mark.parametrize(
     "content",
     [
-        "fr,web\n" + "us,web\n" * 200,
+        "fr,web\n" + "us,web\n" * 200 + "de,web\nit,web\n",
         "".join(f"u{index},s{index}\n" for index in range(200)),
         "u9,s9\n" + "u1,s1\n" * 200,
     ],
@@ -156,13 +156,51 @@ def test_first_row_with_new_categories_is_scored(path, content):
     assert len(predict_content(path, content, model, is_label_absent=True)) == content.count("\n")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/bug-ambiguous-first-row.md"
+@pytest.mark.parametrize("row_count", [1, 2, 30])
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [("geo,site", "us,site"), ("geo,device,site", "us,phone,site"), ("geo,site", "geo,web")],
 )
-def test_header_that_names_a_column_like_one_of_its_values_is_not_scored(path):
-    model = create_table_model(path, "1,us,web\n")
-    with pytest.raises(InvalidInputError):
-        predict_content(path, "geo,site\nus,site\n", model, is_label_absent=True)
+def test_header_that_names_a_column_like_one_of_its_values_is_not_scored(
+    path, header, row, row_count
+):
+    model = create_table_model(path, f"1,{row}\n")
+    content = f"{header}\n" + f"{row}\n" * row_count
+    with pytest.raises(InvalidInputError, match="remove line 1, or use --no-header"):
+        predict_content(path, content, model, is_label_absent=True)
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "row_count"),
+    [
+        ("geo,2023,2024", "us,5,7", 1),
+        ("geo,2020,2025", "us,0.5,7.25", 1),
+        ("2023,2024", "5,7", 3),
+        ("geo,2023,2024", "us,1500.5,1700.5", 30),
+        ("geo,7,8,9", "us,5,3,1", 30),
+    ],
+)
+def test_header_of_mostly_numbers_is_not_scored(path, header, row, row_count):
+    model = create_table_model(path, f"1,{row}\n")
+    content = f"{header}\n" + f"{row}\n" * row_count
+    with pytest.raises(InvalidInputError, match="remove line 1, or use --no-header"):
+        predict_content(path, content, model, is_label_absent=True)
+
+
+@pytest.mark.parametrize("total", ["Total,,3", "Grand total,,3.5", ",SUM:,3"])
+def test_total_row_is_neither_trained_nor_scored(path, total):
+    content = "geo,site,label\nus,web,1\nde,app,2\n"
+    model = create_table_model(path, content)
+    with pytest.raises(InvalidInputError, match=r"line 4: .* may be a total"):
+        predict_content(path, f"{content}{total}\n", model)
+    with pytest.raises(InvalidInputError, match=r"line 4: .* may be a total"):
+        read_file(path)
+
+
+@pytest.mark.parametrize("rows", ["Total,web,3\n", "Total,,3\nTotal,,1\n", "Total,,3\nus,,1\n"])
+def test_total_may_be_a_category(path, rows):
+    content = f"advertiser,site,label\nus,web,1\n{rows}"
+    assert read_file(write_file(path, content)).row_count == content.count("\n") - 1
 
 
 def test_table_model_scores_tab_separated_times(path):

@@ -153,10 +153,12 @@ def test_first_row_of_a_headerless_file_is_scored(path, content):
     assert len(predict_content(path, content, model)) == content.count("\n")
 
 
-@pytest.mark.parametrize("content", ["s0,unknown\ns1,2\n", "7,unknown\n8,2\n", "a,unknown\na,2\n"])
+@pytest.mark.parametrize(
+    "content", ["s0,unknown\ns1,2\ns2,3\n", "7,unknown\n8,2\n", "a,unknown\na,2\na,3\n"]
+)
 def test_first_row_without_a_label_is_scored(path, content):
     model = create_table_model(path, "1,a,6\n")
-    assert len(predict_content(path, content, model, is_label_absent=True)) == 2
+    assert len(predict_content(path, content, model, is_label_absent=True)) == content.count("\n")
 
 
 def test_absent_label_does_not_shift_the_check_of_dates(path):

@@ -22,7 +22,7 @@ def add_unlabelled_arguments(parser: argparse.ArgumentParser) -> None:
         "--no-label",
         dest="is_label_absent",
         action="store_true",
-        help="a table without a header lacks the label column of the training files",
+        help="the table has no header, and lacks the label column of the training files",
     )
     add_read_arguments(parser)
 

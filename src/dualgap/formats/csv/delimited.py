@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import re
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -47,6 +48,7 @@ from dualgap.schema.specification import FIRST_TYPED_VERSION
 CHUNK_BYTE_COUNT = 2**23
 MAX_SCAN_THREAD_COUNT = 4  # Each of an import's parser processes may scan a file.
 HEADER_PADDING = ' \t"\N{BYTE ORDER MARK}'
+TOTAL_TITLE = re.compile(r"(grand )?(totals?|sum):?", re.IGNORECASE)
 
 
 class DelimitedSource(TableSource):
@@ -199,6 +201,7 @@ class DelimitedSource(TableSource):
         try:
             if not self.request.needs_labels:  # Otherwise the header is an invalid label.
                 _refuse_header_rows(arrays, self._layout.header_cells)
+            _refuse_total_row(arrays)
             if self._has_types and self._layout.is_padded:
                 for name in columns.keys() & self.used_names:
                     columns[name] = _trim_cells(columns[name], name)
@@ -329,5 +332,23 @@ def _refuse_header_rows(arrays: list[Any], header_cells: Sequence[str]) -> None:
             raise InvalidRowError(
                 "the row repeats the header; pass concatenated parts as separate files, or use "
                 "Parquet if the row is data",
+                index,
+            )
+
+
+def _refuse_total_row(arrays: list[Any]) -> None:
+    """Refuse a last row that has only numbers after a word such as Total, which no other has."""
+    index = len(arrays[0]) - 1
+    if index < 0:
+        return
+    texts = ((cells, (cells[index].as_py() or b"").decode(errors="replace")) for cells in arrays)
+    filled = ((cells, text.strip()) for cells, text in texts if text.strip())
+    cells, title = next(filled, (arrays[0], ""))
+    if TOTAL_TITLE.fullmatch(title) and pc.equal(cells, cells[index]).true_count == 1:
+        others = [text for _, text in filled]
+        if others and all(map(is_number, others)):
+            raise InvalidRowError(
+                f"the last row starts with {quote_text(title)} and may be a total of the other "
+                "rows; remove it, or move it up if it is data",
                 index,
             )

@@ -29,6 +29,8 @@ KIND_SAMPLE_ROW_COUNT = 1000
 # A first row 0,1,... of up to this many cells may be data, so later rows decide.
 MAX_AMBIGUOUS_POSITION_COUNT = 3
 MIN_POSITION_SAMPLE_ROW_COUNT = 10
+# A first row with few recurring cells is data if this many later rows have no more of them.
+MIN_PEER_ROW_COUNT = 2
 # A quoted cell between any of DELIMITERS.
 QUOTED_CELL = re.compile(rb'"(?<![^\t;,|\r\n]")(?:[^"\t\r\n]|"")*"(?![^\t;,|\r\n])')
 DIGITS = re.compile(r"\d+")
@@ -317,27 +319,51 @@ def _is_header(record: Record, later_records: Sequence[Record], request: ReadReq
 def _resembles_header(
     record: Record, later_records: Sequence[Record], label_index: int | None, request: ReadRequest
 ) -> bool:
-    """Return whether the first row to score is a header, although none is expected."""
+    """Return whether the first row to score may be a header, although none is expected.
 
-    def is_name(cell: str) -> bool:
-        return not (is_number(cell) or _is_class_label(cell))
-
+    Without a label, the row must resemble the later ones; see journal/scoring-without-weights.md.
+    """
     columns = _list_columns(later_records, len(record.cells))
     if label_index is not None:  # All labels may be one placeholder such as "unknown".
         cell = record.cells[label_index]
-        return is_name(cell) and cell not in columns[label_index]
-    pairs = [pair for pair in zip(record.cells, columns, strict=True) if pair[0]]
-    named = [(cell, column) for cell, column in pairs if is_name(cell)]
-    assert request.model_hashing
-    row = dict(zip(_list_positional_names(len(columns), request)[1], record.cells, strict=True))
-    return (
-        2 * len(named) > len(pairs)
-        and not any(is_number(row.get(name, "")) for name in request.model_hashing.numeric_columns)
-        and not any(cell in column for cell, column in pairs)
-        and all(
-            DIGITS.sub("0", cell) not in {DIGITS.sub("0", text) for text in column}
-            for cell, column in named
+        return not (is_number(cell) or _is_class_label(cell)) and cell not in columns[label_index]
+    cells = [cell for cell in record.cells if is_number(cell) or not _is_class_label(cell)]
+    if not cells or len(set(cells)) < len(cells):  # Column names are distinct.
+        return False
+    if not later_records:
+        assert request.model_hashing
+        row = dict(zip(_list_positional_names(len(columns), request)[1], record.cells, strict=True))
+        return 2 * sum(map(is_number, cells)) < len(cells) and not any(
+            is_number(row.get(name, "")) for name in request.model_hashing.numeric_columns
         )
+    if _has_typical_number(record.cells, columns):
+        return False
+    patterns = [
+        [cell if is_number(cell) else DIGITS.sub("0", cell) for cell in (first_cell, *column)]
+        for first_cell, column in zip(record.cells, columns, strict=True)
+        if first_cell in cells
+    ]
+    is_recurring = [
+        [frequencies[pattern] > 1 for pattern in column]
+        for column, frequencies in zip(patterns, map(Counter, patterns), strict=True)
+    ]
+    first_count, *later_counts = map(sum, zip(*is_recurring, strict=True))
+    peer_count = sum(count <= first_count for count in later_counts)
+    return 2 * first_count <= len(cells) and (not first_count or peer_count < MIN_PEER_ROW_COUNT)
+
+
+def _has_typical_number(cells: Sequence[str], columns: Sequence[Sequence[str]]) -> bool:
+    """Return whether a cell is a fraction or boolean, or an integer of its column's magnitude."""
+    if any(is_number(cell) and not cell.isdecimal() for cell in cells):
+        return True
+    pairs = [pair for pair in zip(cells, columns, strict=True) if pair[0].isdecimal()]
+    steps = {float(right) - float(left) for (left, _), (right, _) in itertools.pairwise(pairs)}
+    if steps == {1} and len(columns[0]) >= MIN_POSITION_SAMPLE_ROW_COUNT:  # Such as years.
+        return all(cell in column for cell, column in pairs)
+    return any(
+        is_number(text) and abs(len(cell) - len(re.split("[.,]", text)[0])) <= 1
+        for cell, column in pairs
+        for text in column
     )
 
 
