@@ -71,7 +71,10 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
             return Double.doubleToLongBits((type.equals("float32") ? (float) value : value) + 0.0);
         }
         try {
-            if (type.matches("integer|boolean") && text.matches(INTEGER)) return new BigDecimal(text.replace(',', '.')).toBigIntegerExact();
+            if (type.matches("integer|boolean") && text.matches(INTEGER)) {
+                if (text.matches("(\\+|-?0\\d).*")) throw new IllegalArgumentException(text + " has a leading zero or plus sign in an integer column");
+                return new BigDecimal(text.replace(',', '.')).toBigIntegerExact();
+            }
             text = text.matches(DATE) ? text + "T00:00" : text.matches(TIME) ? "1970-01-01T" + text : text;
             if (!(type.equals("timestamp") && text.matches(DATE + "[T ]" + TIME + "(" + ZONE + ")?"))) return null;
             String local = text.substring(0, 16) + text.substring(16).replaceFirst(ZONE, ""), zone = text.substring(local.length()).trim();

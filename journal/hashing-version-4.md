@@ -36,6 +36,10 @@ to every file, and a number in a timestamp column is invalid by itself, since a 
 `hour=03` as 3, so that column must be an integer, and then `predict_row` lost the weight of `"03"` without an error. The cost is that ids
 which first differ in leading zeros in a later import merge; `--string-columns` prevents that.
 
+**That merge was silent, so `007` and `+7` are now invalid in an integer column.** Either key can be wrong: as 7, it merges two identifiers that another order
+of the files keeps apart; as a string, it loses the weight of the postal code 01234 that Parquet stored as 1234. Only the reader of a Hive directory still
+removes zeros, so `predict_row` needs 3 or `"3"` for `hour=03`, and says so.
+
 **Spaces belong to a cell.** Trimming only text files would give `" a"` two keys, and trimming everywhere reinterprets strings. Padding is
 therefore a property of a whole file. Spark's doubled backslashes are too, and a file that fits both dialects takes the dataset's.
 

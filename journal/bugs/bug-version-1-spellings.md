@@ -19,13 +19,22 @@ tell: a boolean if another spelling has as many weights, and a timestamp if most
 trained on Parquet can be refused too; the remedies are text, and `--hashing-version 1` for files. Timestamps are also
 looked up in the cell's own zone, and the probability of collisions is exact instead of a bound.
 
-**Open.** One weight at another spelling of a timestamp is either that timestamp or a collision, and both can give the same
-model file. With 1% of nonzero weights, refusing it would stop about a third of all new timestamps at whole minutes. Text in a
-model with mostly nonzero weights is taken as spelled. Imports into a version 1 dataset, and the evaluation of
-its stored rows, are not checked. The remedy is a new dataset and model.
+**Third fix, for both versions.** One weight at another spelling of a timestamp is either that timestamp or a collision. The second fix scored it;
+now a typed cell is refused. One comparison replaces the three searches for booleans, timestamps and version 2: the count of weights in the given
+spelling against each other one. Typed cells lose a tie, because their remedy is to pass text. Text has no such remedy, so it is refused only beyond
+collisions. With 1% of nonzero weights, about a third of the new typed timestamps at whole minutes are refused (an estimate from 42 spellings).
 
-**Tests.** `test_version_1_*` in `tests/formats/test_key_regressions.py`. The isolated timestamp is an expected failure.
+**What no rule can do.** Let `s` and `t` be two spellings of one value in column `a`, and `a=t` have the index of another category `b=u`. Train model A on
+rows with `s` and `u`. Train model B on the same rows with `t` in place of `u`. The feature matrices are equal, so the two model files are.
+A row with `t` is a row of B's training, which must be scored with the key of `t`, and for A the trained key is that of `s`. Scoring sees the same
+input in both cases, so it either refuses B's own training file or scores A's row with another key. The argument holds for text and for typed cells, and in a model
+whose weights are nearly all nonzero it holds for nearly every value. For `NaN` it needs no collision: training may have had both `NaN` and empty cells, so a
+sound rule would refuse every missing cell. Training files keep being scored, and the manual defines each spelling as its own category, as 0.1.0 did.
 
-**Cost.** Only for version 1: each categorical column is encoded twice in scoring, and an unknown
-timestamp takes 42 hashes, and 20 more with a zone. Collisions can cause a false refusal, for timestamps with a probability
-of about 2e-4 per batch at worst.
+**Also rejected.** Refusing every typed cell, or every cell with several spellings, needs no weights and is the only sound rule, but it refuses training files, and
+`predict_row` has no option. Deleting the check of text would turn today's refusal of `True` for `true` into an AUC of 0.5. A first draft refused every tie,
+and so the Parquet training files of dense models of version 2.
+
+**Not checked.** Columns that occur only in crosses, and imports into a dataset of these versions, where another spelling becomes another feature.
+
+**Tests.** `test_version_1_*`, `test_typed_*` and `test_version_2_*` in `tests/formats/test_key_regressions.py`.

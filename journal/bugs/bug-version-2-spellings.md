@@ -1,4 +1,4 @@
-# Partly open: hashing version 2 has two keys for some values
+# Hashing version 2 has two keys for some values
 
 **Found by** an independent model tester of imports.
 
@@ -15,7 +15,8 @@ Scoring is refused if collisions can explain the weights of the given spelling, 
 **Cost.** With version 2, scoring encodes the first 1,000 categorical cells of each column and batch twice.
 
 **Why one key is impossible.** If training saw both spellings, they have different weights, so any common key changes a
-prediction of the stored model. `test_hashing_version_2_gives_a_value_one_key` is expected to fail.
+prediction of the stored model. `test_hashing_version_2_gives_a_value_one_key` demanded that, and is replaced by
+`test_version_2_scores_each_trained_text_with_its_own_weight`. [bug-version-1-spellings.md](bug-version-1-spellings.md) has the current rule, and the proof of its limit.
 
 **Not detected.** A weight for `NaN` does not show that training lacked empty cells. A few values among many weights
 look like collisions. A number in free text, or a string in `predict_row`, may just be a new category. The remedy is a new

@@ -46,7 +46,13 @@ public class PrintFeatures {
             columns.addAll(hashing.categorical_columns);
             var hasher = new FeatureHasher(
                 types, columns, hashing.crosses, hashing.numeric_transform.equals("log"), hashing.seed, hashing.modulus);
-            for (Case item : suite.cases) System.out.println(gson.toJson(hasher.hashRow((Map<String, ?>) decodeCell(item.row))));
+            for (Case item : suite.cases) {
+                try {
+                    System.out.println(gson.toJson(hasher.hashRow((Map<String, ?>) decodeCell(item.row))));
+                } catch (IllegalArgumentException error) {
+                    System.out.println("null");
+                }
+            }
         }
     }
 }

@@ -298,18 +298,7 @@ def test_hashing_version_2_refuses_another_spelling(path, trained_format, conver
     assert predict_table({"a": [str(cells[0]), *texts]}, model)[0] == model.intercept
     keys += [f"a={cell}" for cell in cells[1:]]
     model = create_trained_model(path, "label,a\n1,x\n", keys, hashing_version=2)
-    assert predict_table({"a": cells[:1]}, model)[0] == model.intercept
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/bug-version-2-spellings.md"
-)
-@pytest.mark.parametrize(
-    "cells", [("7,5", 7.5), (".50", 0.5), ("12:30", "12:30:00"), ("NaN", None), (r"a\\b", r"a\b")]
-)
-def test_hashing_version_2_gives_a_value_one_key(path, cells):
-    model = create_table_model(path, "label,a\n1,x\n", hashing_version=2)
-    assert len({predict_row({"a": cell}, model) for cell in cells}) == 1
+    assert predict_table({"a": [str(cells[0])]}, model)[0] == model.intercept
 
 
 @pytest.mark.parametrize("separator", [b"\n", b"\r\n", bytes(2**20 + 5)], ids=len)

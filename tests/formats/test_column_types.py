@@ -130,7 +130,7 @@ def test_files_of_one_import_share_a_type():
 @pytest.mark.parametrize(
     ("name", "cells", "texts"),
     [
-        ("later.csv", ["7.0", "007", "unknown", "-0"], ["7", "7", "unknown", "0"]),
+        ("later.csv", ["7.0", "0", "unknown", "-0", "0x7"], ["7", "0", "unknown", "0", "0x7"]),
         ("later.parquet", [7.0, np.nan], ["7", ""]),
         ("later.parquet", pa.nulls(1, pa.timestamp("s")), [""]),
     ],
@@ -139,6 +139,22 @@ def test_later_import_keeps_the_stored_type(name, cells, texts):
     stored = import_files(write_column("first.parquet", [7]))[0]
     specification, entries = import_files(write_column(name, cells), dataset_specification=stored)
     assert (specification, entries) == (stored, hash_texts(*texts))
+
+
+@pytest.mark.parametrize("name", ["later.csv", "later.parquet"])
+@pytest.mark.parametrize("cell", ["007", "+7", "-07", " 07.0", "00"])
+def test_padded_number_is_refused_in_an_integer_column(name, cell):
+    model = create_table_model(Path("model"), {"label": [1], "a": [7]})
+    path, message = write_column(name, ["7", cell]), "'a' .* leading zero .* --string-columns"
+    with pytest.raises(InvalidInputError, match=f"(line 3|row 2): column {message}"):
+        import_files(path, dataset_specification=model.metadata.specification)
+    for predict, argument in (
+        (predict_row, {"a": cell}),
+        (predict_table, {"a": ["7", cell]}),
+        (predict_file, path),
+    ):
+        with pytest.raises(InvalidInputError, match=message):
+            predict(argument, model)
 
 
 def test_column_without_values_gets_its_type_later():
@@ -196,7 +212,7 @@ def test_hive_directory_has_the_key_of_its_text(string_columns, text):
     path = Path("a=03/rows.csv")
     model = create_table_model(path, "label,b\n1,\n", string_columns=string_columns)
     expected = hash_key(f"a={text}", MODULUS) + model.intercept
-    assert predict_file(path, model) == [expected] == [predict_row({"a": "03", "b": ""}, model)]
+    assert predict_file(path, model) == [expected] == [predict_row({"a": text, "b": ""}, model)]
 
 
 def test_spark_dialect_of_training_applies_to_a_file_that_fits_both():

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from dualgap import predict_row, predict_table
+from dualgap.errors import InvalidInputError
 from dualgap.schema.specification import FeatureSpecification
 from tests.formats.comparison import create_model
 from tests.formats.java import EXAMPLE_DIRECTORY, compile_examples
@@ -45,10 +46,16 @@ def test_product_computes_the_features(suite):
     names = [*hashing.numeric_columns, *hashing.categorical_columns, *sum(hashing.crosses, ())]
     for case in suite["cases"]:
         row = dict.fromkeys(names) | case["row"]
+        table = {name: [row[name]] for name in row}
+        if case["features"] is None:
+            for predict, argument in (predict_row, row), (predict_table, table):
+                with pytest.raises(InvalidInputError):
+                    predict(argument, model)
+            continue
         margin = sum(weights[int(index)] * value for index, value in case["features"].items())
         expected = pytest.approx(model.intercept + margin, rel=1e-12)
         assert predict_row(row, model) == expected, case
-        assert predict_table({name: [row[name]] for name in row}, model)[0] == expected, case
+        assert predict_table(table, model)[0] == expected, case
 
 
 def test_java_example_computes_the_features(tmp_path):
@@ -56,5 +63,8 @@ def test_java_example_computes_the_features(tmp_path):
     lines = subprocess.check_output([*command, "PrintFeatures", CASE_PATH]).splitlines()
     cases = [case for suite in SUITES for case in suite["cases"]]
     for case, line in zip(cases, lines, strict=True):
+        if case["features"] is None:
+            assert line == b"null", case
+            continue
         features = {index: value for index, value in json.loads(line).items() if value}
         assert features == pytest.approx(case["features"], rel=1e-12), case

@@ -3,7 +3,7 @@
 import contextlib
 import csv
 import io
-from datetime import date, datetime, timedelta, timezone
+from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 
 import numpy as np
@@ -91,8 +91,8 @@ def test_first_escape_follows_megabytes_of_other_rows(path):
     assert list_entries(read_file(path))[-2:] == list_expected_entries('a",b', 'c"d')
 
 
-def create_version_1_model(path, texts, other_weight_count):
-    options = ReadOptions(hashing_version=1)
+def create_legacy_model(path, texts, other_weight_count, version=1):
+    options = ReadOptions(hashing_version=version)
     specification = describe_source(write_file(path, "label,a\n1,x\n"), options).specification
     weights = np.zeros(2**20)
     weights[np.random.default_rng(0).choice(2**20, other_weight_count, replace=False)] = 0.5
@@ -103,7 +103,7 @@ def create_version_1_model(path, texts, other_weight_count):
 @pytest.mark.parametrize("other_weight_count", [0, 10_000])
 @pytest.mark.parametrize("cells", [[True, False], HOURS], ids=["boolean", "timestamp"])
 def test_version_1_refuses_another_spelling(path, cells, other_weight_count):
-    model = create_version_1_model(path, map(str, cells), other_weight_count)
+    model = create_legacy_model(path, map(str, cells), other_weight_count)
     assert set(predict_table({"a": list(map(str, cells))}, model)) == {1 + model.intercept}
     pq.write_table(pa.table({"a": cells}), path)
     for predict, argument in (
@@ -117,7 +117,7 @@ def test_version_1_refuses_another_spelling(path, cells, other_weight_count):
 
 @pytest.mark.parametrize("cells", [[True, False], HOURS], ids=["boolean", "timestamp"])
 def test_version_1_refuses_typed_cells_if_every_spelling_has_a_weight(path, cells):
-    model = create_version_1_model(path, map(str, cells), 2**20)
+    model = create_legacy_model(path, map(str, cells), 2**20)
     assert set(predict_table({"a": list(map(str, cells))}, model)) == {1 + model.intercept}
     assert predict_row({"a": str(cells[0])}, model) == 1 + model.intercept
     pq.write_table(pa.table({"a": cells}), path)
@@ -133,16 +133,13 @@ def test_version_1_refuses_typed_cells_if_every_spelling_has_a_weight(path, cell
 
 def test_version_1_refuses_another_spelling_of_a_zone(path):
     cells = [hour.replace(tzinfo=timezone(timedelta(hours=9))) for hour in HOURS]
-    model = create_version_1_model(path, map(str, cells), 0)
+    model = create_legacy_model(path, map(str, cells), 0)
     with pytest.raises(InvalidInputError, match=r"trained on '2024-01-02 00:00:00\+09:00'"):
         predict_table({"a": cells}, model)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/bug-version-1-spellings.md"
-)
 def test_version_1_does_not_lose_an_isolated_timestamp(path):
-    model = create_version_1_model(path, [str(HOURS[1])], 10_000)
+    model = create_legacy_model(path, [str(HOURS[1])], 10_000)
     with contextlib.suppress(InvalidInputError):
         assert predict_row({"a": HOURS[1]}, model) == 1 + model.intercept
 
@@ -150,15 +147,58 @@ def test_version_1_does_not_lose_an_isolated_timestamp(path):
 @pytest.mark.parametrize("other_weight_count", [0, 10_000, 500_000])
 def test_version_1_scores_the_trained_spelling_and_new_timestamps(path, other_weight_count):
     texts = ["true", "false", *(f"{hour}.000000" for hour in HOURS)]
-    model = create_version_1_model(path, texts, other_weight_count)
+    model = create_legacy_model(path, texts, other_weight_count)
     for cells in [True, False], HOURS:
         assert set(predict_table({"a": cells}, model)) == {1 + model.intercept}
     later = [hour + timedelta(days=2) for hour in HOURS]
     expected = [
         model.weights[hash_legacy_key(f"a={hour}.000000")] + model.intercept for hour in later
     ]
-    assert predict_table({"a": later}, model).tolist() == expected
-    assert [predict_row({"a": hour}, model) for hour in later] == expected
+    assert predict_table({"a": HOURS + later}, model).tolist()[len(HOURS) :] == expected
+    assert {predict_row({"a": hour}, model) for hour in HOURS} == {1 + model.intercept}
+    assert [predict_row({"a": f"{hour}.000000"}, model) for hour in later] == expected
+    pq.write_table(pa.table({"a": later}), path)
+    assert next(predict_files(path, model, ReadOptions(hashing_version=1))).tolist() == expected
+
+
+@pytest.mark.parametrize("other_weight_count", [0, 10_000])
+@pytest.mark.parametrize(
+    ("version", "cell", "text"),
+    [
+        (1, True, "TRUE"),
+        (1, HOURS[1], "2024-01-02T01:00Z"),
+        (1, HOURS[0].date(), "2024-01-02 00:00:00"),
+        (1, 7.5, "7.50"),
+        (2, 7.5, "7,5"),
+        (2, Decimal("0.50"), ".50"),
+        (2, time(12, 30), "12:30"),
+    ],
+)
+def test_typed_cell_is_refused_if_training_had_another_spelling(
+    path, version, cell, text, other_weight_count
+):
+    model = create_legacy_model(path, [text], other_weight_count, version)
+    assert predict_row({"a": text}, model) == 1 + model.intercept
+    pq.write_table(pa.table({"a": [cell]}), path)
+    for predict, argument in (
+        (predict_file, path),
+        (predict_table, {"a": [cell]}),
+        (predict_table, {"a": [cell, "x"]}),
+        (predict_row, {"a": cell}),
+    ):
+        with pytest.raises(InvalidInputError, match=r"pass (it|the column) as text in that spell"):
+            predict(argument, model)
+
+
+@pytest.mark.parametrize(
+    "texts", [("7,5", "7.5"), (".50", "0.5"), ("12:30", "12:30:00"), ("NaN", ""), (r"a\\b", r"a\b")]
+)
+def test_version_2_scores_each_trained_text_with_its_own_weight(path, texts):
+    model = create_table_model(path, "label,a\n1,x\n", hashing_version=2)
+    margins = [hash_legacy_key(f"a={text}", MODULUS) if text else 0 for text in texts]
+    expected = [margin + model.intercept for margin in margins]
+    assert [predict_row({"a": text}, model) for text in texts] == expected
+    assert predict_table({"a": texts}, model).tolist() == expected
 
 
 @pytest.mark.parametrize("column_type", [pa.decimal128(38, 9), pa.decimal256(40, 2)])
@@ -232,3 +272,13 @@ def test_polars_columns_are_scored(path):
     for dtype in polars.String, polars.Categorical, polars.Enum(["True", "x"]), polars.Object:
         frame = polars.DataFrame({"a": polars.Series(cells, dtype=dtype), "b": [object()] * 3})
         assert predict_table(frame, model).tolist() == expected
+
+
+@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("other_weight_count", [0, 500_000, 2**20])
+def test_typed_rows_of_training_are_scored(path, version, other_weight_count):
+    cells = [0.5, 7.5, 12.25]
+    model = create_legacy_model(path, map(str, cells), other_weight_count, version)
+    pq.write_table(pa.table({"a": cells}), path)
+    expected = [1 + model.intercept] * len(cells)
+    assert predict_file(path, model) == [predict_row({"a": x}, model) for x in cells] == expected

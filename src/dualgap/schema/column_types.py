@@ -42,6 +42,7 @@ CELL_PATTERNS = {
     for name, pattern in INFERRED_PATTERNS.items()
 }
 WHOLE_NUMBER = re.compile(rf"[-+]?\d+{ZERO_FRACTION_PATTERN}|({EXPONENT_PATTERN})", re.ASCII)
+PADDED_NUMBER = re.compile(r"\+|-?0\d")
 TIMESTAMP = re.compile(INFERRED_PATTERNS["timestamp"], re.ASCII)
 UUID_TEXT = re.compile(rb"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 UUID_TEXT_LENGTH = 36
@@ -125,6 +126,12 @@ def _parse_text(text: str, scalar_type: str) -> str | None:
         return str(compute_float_bits(float(text), scalar_type)) if FLOAT.fullmatch(text) else None
     if not (match := WHOLE_NUMBER.fullmatch(text)):
         return BOOLEAN_NUMBERS.get(text.lower()) if text.isascii() else None
+    if PADDED_NUMBER.match(text):
+        raise InvalidInputError(
+            f"{text!r} has a leading zero or plus sign, so it may be an identifier that differs "
+            "from the number; write the number without it, or import into a new dataset with "
+            "--string-columns"
+        )
     if match[1] and abs(float(text)) >= WHOLE_FLOAT_LIMITS["float64"]:
         raise InvalidInputError(
             f"{text!r} was written from a float, which may have lost digits; write it as an integer"

@@ -15,8 +15,9 @@ from dualgap.formats.tables.cells import CONVERSION_ERRORS, combine_chunks
 from dualgap.formats.tables.columns import get_hashing, list_optional_columns, list_used_columns
 from dualgap.formats.tables.hashing import ObjectColumn, hash_columns
 from dualgap.formats.tables.python_cells import convert_number, find_columns, select_field
-from dualgap.migrations.hashing.cells import PANDAS_TYPE_NAMES, convert_objects
+from dualgap.migrations.hashing.cells import PANDAS_TYPE_NAMES
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
+from dualgap.migrations.hashing.rows import convert_objects
 from dualgap.model.linear_model import Model
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 from dualgap.runtime.parallel import count_cores, run_in_order
@@ -33,7 +34,7 @@ LOSSLESS_TYPE_SETS: tuple[set[type], ...] = ({str, float}, {int}, {bool}, {bytes
 def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     """Score a dict of columns, a DataFrame or an Arrow table, as if it were a Parquet file."""
     specification = model.metadata.specification
-    columns, fields = _select_columns(table, specification)
+    columns, fields = _select_columns(table, model)
     model.sparse_weights.prepare_scoring()
     row_count, batch_row_count = len(next(iter(columns.values()))), BATCH_CELL_COUNT // len(fields)
 
@@ -51,13 +52,12 @@ def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     return np.concatenate([np.empty(0), *run_in_order(iter(tasks), thread_count)])
 
 
-def _select_columns(
-    table: Any, specification: FeatureSpecification
-) -> tuple[dict[Any, Any], dict[str, tuple[Any, str]]]:
+def _select_columns(table: Any, model: Model) -> tuple[dict[Any, Any], dict[str, tuple[Any, str]]]:
     """Return the used columns by key, and each name's key and struct path.
 
     The columns are ChunkedArrays or lists of equal length. No other column is converted.
     """
+    specification = model.metadata.specification
     has_structs = get_hashing(specification).version >= FIRST_TYPED_VERSION
     try:
         all_columns = _list_columns(table)
@@ -66,7 +66,7 @@ def _select_columns(
         fields = find_columns((key for key, _ in all_columns), names, has_structs, optional_names)
         cells, columns = dict(all_columns), {}
         for key in dict(fields.values()):
-            column = _convert_column(cells[key], normalize_name(str(key)), specification)
+            column = _convert_column(cells[key], normalize_name(str(key)), model)
             columns[key] = pa.chunked_array([column]) if isinstance(column, pa.Array) else column
         if len(lengths := set(map(len, columns.values()))) > 1:
             raise ValueError(f"its columns have the lengths {sorted(lengths)}")
@@ -115,7 +115,7 @@ def _list_columns(table: Any) -> list[tuple[Any, Any]]:
     return list(zip(table.column_names, table.columns, strict=True))
 
 
-def _convert_column(cells: Any, name: str, specification: FeatureSpecification) -> Any:
+def _convert_column(cells: Any, name: str, model: Model) -> Any:
     """Return an Arrow array, or a list where Arrow would cast objects to one inferred type."""
     if isinstance(cells, pa.Array | pa.ChunkedArray):
         return cells
@@ -130,15 +130,16 @@ def _convert_column(cells: Any, name: str, specification: FeatureSpecification) 
             return cells.to_arrow()
     elif hasattr(dtype, "categories"):
         codes = np.asarray(getattr(cells, "cat", cells).codes)
-        categories = _convert_column(dtype.categories, name, specification)
+        categories = _convert_column(dtype.categories, name, model)
         if isinstance(categories, list):
             return [categories[code] if code >= 0 else None for code in codes.tolist()]
         return categories.take(pa.array(codes, mask=codes < 0))
     elif hasattr(dtype, "fill_value"):  # Arrow refuses the sparse arrays of pandas.
-        return _convert_column(np.asarray(cells), name, specification)
+        return _convert_column(np.asarray(cells), name, model)
     elif dtype is not None and dtype.type.__name__ not in ("object_", *PANDAS_TYPE_NAMES):
         with contextlib.suppress(pa.ArrowNotImplementedError):  # Each cell has a better message.
             return pa.array(cells, from_pandas=True)
+    specification = model.metadata.specification
     hashing, cells = get_hashing(specification), list(cells)
     types = set(map(type, cells)) - {type(None)}
     if any(map(types.issubset, LOSSLESS_TYPE_SETS)):
@@ -146,4 +147,4 @@ def _convert_column(cells: Any, name: str, specification: FeatureSpecification) 
             return pa.array(cells, from_pandas=True)
     if hashing.version >= FIRST_TYPED_VERSION or name == specification.offset_column:
         return cells
-    return convert_objects(cells, name, hashing)
+    return convert_objects(cells, name, model)

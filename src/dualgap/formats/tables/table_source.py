@@ -115,8 +115,11 @@ class TableSource(Source):
 
     def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
         row_count = len(next(iter(columns.values())))
-        constants = {name: pa.repeat(text, row_count) for name, text in self.row_parameters.items()}
-        columns = {**columns, **constants}
+        types = self.specification.get_column_types()
+        columns = dict(columns)
+        for name, text in self.row_parameters.items():
+            cell = strip_leading_zeros(text) if types.get(name) == "integer" else text
+            columns[name] = pa.repeat(cell, row_count)
         self.validate_columns(columns)
         labels, weights = np.zeros(row_count), None
         if self.request.needs_labels:
@@ -129,7 +132,7 @@ class TableSource(Source):
         rows = hash_columns(
             columns, self.specification, labels, weights, class_labels, has_decimal_comma
         )
-        group_type = self.specification.get_column_types().get(self._group_column or "")
+        group_type = types.get(self._group_column or "")
         groups = encode_groups(columns, self._group_column, weights, group_type)
         cells = (columns, has_decimal_comma) if self.keeps_cells else None
         return Batch(rows, 0, row_count, groups, cells)

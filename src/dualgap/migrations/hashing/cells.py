@@ -1,6 +1,5 @@
 """Converts Arrow columns and Python objects to category text."""
 
-import contextlib
 from datetime import date, time
 from decimal import Decimal
 from enum import Enum
@@ -13,15 +12,15 @@ from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.formats.tables.arrow_types import decode_cells
-from dualgap.formats.tables.cells import CONVERSION_ERRORS, convert_text
-from dualgap.formats.tables.python_cells import convert_number, create_array
+from dualgap.formats.tables.cells import convert_text
+from dualgap.formats.tables.python_cells import create_array
 from dualgap.formats.text import quote_text
 from dualgap.migrations.hashing.categories import (
     CANDIDATE_PARTS,
     CANDIDATE_PATTERN,
     format_category,
 )
-from dualgap.schema.specification import ColumnHashing, HashingVersion
+from dualgap.schema.specification import HashingVersion
 
 # format_category gives their str() the text that it gives their Arrow type.
 PRINTABLE_TYPES = (int, float, Decimal, date, time, np.integer, np.floating, np.bool_)
@@ -97,14 +96,3 @@ def format_cell(cell: Any, name: str, version: HashingVersion) -> str:
     if version > 1 and isinstance(cell, PRINTABLE_TYPES) and not isinstance(cell, np.timedelta64):
         return str(cell)
     return str(encode_texts(create_array(cell, name), name, version)[0][0])
-
-
-def convert_objects(cells: list[Any], name: str, hashing: ColumnHashing) -> Any:
-    """Return the Python objects of a feature column as an Arrow array."""
-    # The keys of version 1 depend on the Arrow type, such as the scale of its decimals.
-    if hashing.version == 1 and len(set(map(type, cells)) - {type(None)}) == 1:
-        with contextlib.suppress(*CONVERSION_ERRORS):
-            return pa.array(cells, from_pandas=True)
-    if name in hashing.numeric_columns:
-        return pa.array([convert_number(cell, name) for cell in cells], pa.float64())
-    return pa.array([format_cell(cell, name, hashing.version) for cell in cells], pa.string())

@@ -1,13 +1,18 @@
-"""Hashes the text keys of one raw row."""
+"""Converts the Python objects that are scored: one raw row, or one column."""
 
+import contextlib
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+import pyarrow as pa
 from mmh3 import mmh3_32_uintdigest
 
+from dualgap.formats.tables.cells import CONVERSION_ERRORS
+from dualgap.formats.tables.columns import get_hashing
+from dualgap.formats.tables.python_cells import convert_number
 from dualgap.migrations.hashing.categories import CROSS_SEPARATOR, format_category
 from dualgap.migrations.hashing.cells import format_cell
-from dualgap.migrations.hashing.legacy_keys import validate_spellings
+from dualgap.migrations.hashing.legacy_keys import MAX_TEXT_COUNT, validate_spellings
 from dualgap.model.linear_model import Model
 
 BOOLEAN_LENGTH = len("false")
@@ -36,3 +41,18 @@ def hash_legacy_categories(
         if all(parts := [column_keys[name] for name in cross]):
             keys.append(CROSS_SEPARATOR.join(parts))
     return [mmh3_32_uintdigest(key.encode(), seed) for key in keys]
+
+
+def convert_objects(cells: list[Any], name: str, model: Model) -> Any:
+    """Return the Python objects of a feature column as an Arrow array."""
+    hashing = get_hashing(model.metadata.specification)
+    # The keys of version 1 depend on the Arrow type, such as the scale of its decimals.
+    if hashing.version == 1 and len(set(map(type, cells)) - {type(None)}) == 1:
+        with contextlib.suppress(*CONVERSION_ERRORS):
+            return pa.array(cells, from_pandas=True)
+    if name in hashing.numeric_columns:
+        return pa.array([convert_number(cell, name) for cell in cells], pa.float64())
+    texts = [format_cell(cell, name, hashing.version) for cell in cells]
+    typed = {text: 0 for cell, text in zip(cells, texts, strict=True) if not isinstance(cell, str)}
+    validate_spellings(list(typed)[:MAX_TEXT_COUNT], name, model, is_typed=True)
+    return pa.array(texts, pa.string())
