@@ -1,77 +1,142 @@
-"""Slows or pauses one local worker process, in the scenario that each job's model name selects.
+"""Applies one scenario's faults to a running job."""
 
-Start one injector beside each worker, with ranks from 0 to the worker count minus 1.
-"""
-
-import argparse
 import math
-import os
 import random
 import signal
 import threading
 import time
 
-from dualgap import Client
-from dualgap.protocol.api import JobStatus
-from dualgap.protocol.records import JobOptions
+from benchmarks.stragglers.cluster import REPLICA_COUNT, Cluster, Node
 
-SLOWDOWN = 5
-RUN_SECONDS = 0.004
-LOSS_ROUND = 2
-
-
-def select_state(options: JobOptions, round_count: int, rank: int, worker_count: int) -> str:
-    """Return "running", "slow" or "paused". All injectors draw the same sample of ranks."""
-
-    def is_sampled(fraction: float, seed: int) -> bool:
-        count = math.ceil(fraction * worker_count)
-        return rank in random.Random(f"{options.job_id}/{seed}").sample(range(worker_count), count)
-
-    if options.model == "slow" and is_sampled(0.01, 0):
-        return "slow"
-    if options.model == "rotating" and is_sampled(0.05, round_count):
-        return "slow"
-    if options.model == "lost" and round_count >= LOSS_ROUND and is_sampled(0.3, 0):
-        return "paused"
-    return "running"
+SCENARIOS = {
+    "rotating": "5% of the workers are 5x slower, and others in each round",
+    "slow": "1% of the workers are 5x slower",
+    "pause": "1% of the workers are paused for one round",
+    "kill": "1% of the workers are killed",
+    "kill_many": "30% of the workers are killed",
+    "pause_many": "30% of the workers are paused until the job ends",
+    "terminate": "1% of the workers get SIGTERM",
+    "replace": "every 2 rounds, 1% of the workers are killed, and empty ones start 1.5 s later",
+    "add": "the job starts without 25% of the workers, which then start empty",
+    "kill_server": "one server is killed",
+    "kill_leader": "the leader is killed",
+}
+FRACTIONS = {"rotating": 0.05, "kill_many": 0.3, "pause_many": 0.3, "add": 0.25}
+SLOWDOWN, RUN_SECONDS = 5, 0.004
+# A fault begins this fraction of a round after a commit.
+FAULT_ROUND_FRACTION = 0.3
+REPLACEMENT_ROUNDS, REPLACEMENT_SECONDS = 2, 1.5
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cluster", required=True)
-    for name in ("--pid", "--rank", "--workers"):
-        parser.add_argument(name, type=int, required=True)
-    arguments = parser.parse_args()
-    state = "running"
+class Injector:
+    """A fault begins after fault_round commits, but slow workers are slow from the start."""
 
-    def update_state(status: JobStatus) -> None:
-        nonlocal state
-        job = status.job
-        state = select_state(job.options, job.round_count, arguments.rank, arguments.workers)
+    def __init__(
+        self, cluster: Cluster, scenario: str, round_seconds: float, fault_round: int, seed: int
+    ) -> None:
+        self._cluster, self._scenario, self._round_seconds = cluster, scenario, round_seconds
+        self._workers = random.Random(seed).sample(cluster.workers, len(cluster.workers))
+        self._count = max(1, round(FRACTIONS.get(scenario, 0.01) * len(self._workers)))
+        self._fault_round: float = fault_round
+        self._round_count, self._commit_time = 0, 0.0
+        self._timers: list[threading.Timer] = []
+        self._is_stopped = threading.Event()
+        self._throttle = threading.Thread(target=self._throttle_workers)
+        self._capacity_changes: list[tuple[float, float]] = []
 
-    def throttle_worker() -> None:
-        while True:
-            if state != "running":
-                os.kill(arguments.pid, signal.SIGSTOP)
-                time.sleep((SLOWDOWN - 1) * RUN_SECONDS)
-                while state == "paused":
-                    time.sleep(RUN_SECONDS)
-                os.kill(arguments.pid, signal.SIGCONT)
-            time.sleep(RUN_SECONDS if state != "running" else SLOWDOWN * RUN_SECONDS)
+    def list_initial_workers(self) -> list[Node]:
+        return self._workers[self._count * (self._scenario == "add") :]
 
-    threading.Thread(target=throttle_worker, daemon=True).start()
-    try:
-        with Client(arguments.cluster, retry_timeout=600) as client:
-            while True:
-                for job in client.list_jobs():
-                    if job.is_active:
-                        update_state(JobStatus(job, ()))
-                        client.wait_for_job(job.options.job_id, update_state)
-                        state = "running"
-                time.sleep(0.25)
-    finally:
-        os.kill(arguments.pid, signal.SIGCONT)
+    def __enter__(self) -> "Injector":
+        self._start_time = time.monotonic()
+        self._record_capacity(len(self.list_initial_workers()))
+        if self._scenario in ("slow", "rotating"):
+            self._record_capacity(self._count * (1 / SLOWDOWN - 1))
+        self._throttle.start()
+        return self
 
+    def __exit__(self, *_: object) -> None:
+        self._is_stopped.set()
+        for timer in self._timers:
+            timer.cancel()
+        for thread in self._throttle, *self._timers:
+            thread.join()
 
-if __name__ == "__main__":
-    main()
+    def compute_ideal_seconds(self, undisturbed_seconds: float) -> float:
+        """Return the time in which the running workers would do the undisturbed job's work."""
+        work, capacity, seconds = undisturbed_seconds * len(self._workers), 0.0, 0.0
+        if not self._cluster.is_pinned:
+            return undisturbed_seconds  # The others inherit the CPU time of a lost worker.
+        for change_seconds, change in self._capacity_changes:
+            if capacity * (change_seconds - seconds) >= work:
+                break
+            work -= capacity * (change_seconds - seconds)
+            seconds, capacity = change_seconds, capacity + change
+        return seconds + work / capacity
+
+    def handle_poll(self, round_count: int) -> None:
+        if round_count != self._round_count:
+            self._round_count, self._commit_time = round_count, time.monotonic()
+        fault_time = self._commit_time + FAULT_ROUND_FRACTION * self._round_seconds
+        if round_count >= self._fault_round and time.monotonic() > fault_time:
+            self._fault_round = math.inf
+            self._inject_fault(self._workers[: self._count])
+
+    def _inject_fault(self, workers: list[Node]) -> None:
+        cluster = self._cluster
+        match self._scenario:
+            case "kill" | "kill_many":
+                self._stop_workers(workers, signal.SIGKILL)
+            case "terminate":
+                self._stop_workers(workers, signal.SIGTERM)
+            case "pause_many":
+                self._stop_workers(workers, signal.SIGSTOP)
+            case "pause":
+                self._stop_workers(workers, signal.SIGSTOP)
+                self._call_later(self._round_seconds, self._resume_workers, workers)
+            case "replace":
+                self._stop_workers(workers, signal.SIGKILL)
+                added = [Node("worker", node.index + len(self._workers)) for node in workers]
+                self._workers = self._workers[self._count :] + added
+                self._fault_round = self._round_count + REPLACEMENT_ROUNDS
+                self._call_later(REPLACEMENT_SECONDS, self._start_workers, added)
+            case "add":
+                self._start_workers(workers)
+            case "kill_server":
+                cluster.kill_nodes([Node("server", workers[0].index % REPLICA_COUNT)])
+            case "kill_leader":
+                cluster.kill_nodes([cluster.find_leader()])
+
+    def _call_later(self, seconds: float, function, workers: list[Node]) -> None:
+        self._timers.append(threading.Timer(seconds, function, [workers]))
+        self._timers[-1].start()
+
+    def _stop_workers(self, workers: list[Node], signal_number: int) -> None:
+        self._send_signals(workers, signal_number)
+        self._record_capacity(-len(workers))
+
+    def _resume_workers(self, workers: list[Node]) -> None:
+        self._send_signals(workers, signal.SIGCONT)
+        self._record_capacity(len(workers))
+
+    def _start_workers(self, workers: list[Node]) -> None:
+        for node in workers:
+            self._cluster.start_node(node)
+        self._record_capacity(len(workers))
+
+    def _send_signals(self, workers: list[Node], signal_number: int) -> None:
+        for node in workers:
+            self._cluster.send_signal(node, signal_number)
+
+    def _record_capacity(self, change: float) -> None:
+        self._capacity_changes.append((time.monotonic() - self._start_time, change))
+
+    def _throttle_workers(self) -> None:
+        while self._scenario in ("slow", "rotating") and not self._is_stopped.is_set():
+            start = self._round_count * self._count * (self._scenario == "rotating")
+            workers = (2 * self._workers)[start % len(self._workers) :][: self._count]
+            start_time = time.monotonic()
+            time.sleep(RUN_SECONDS)
+            self._send_signals(workers, signal.SIGSTOP)
+            time.sleep((SLOWDOWN - 1) * (time.monotonic() - start_time))
+            self._send_signals(workers, signal.SIGCONT)
