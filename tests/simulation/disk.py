@@ -30,6 +30,14 @@ class MemoryDisk:
     def read_file(self, name, offset, length):
         return self._get_file(name).content[offset : offset + length]
 
+    def map_file(self, name):
+        return memoryview(self._get_file(name).content)
+
+    def map_temporary_file(self, content):
+        if self.rejects_writes:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return memoryview(bytes(content))
+
     def write_file(self, name, offset, parts):
         file = self.files.setdefault(name, File())
         written = b"".join(parts)

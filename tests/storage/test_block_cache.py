@@ -1,16 +1,19 @@
 import asyncio
+import gc
 import random
+import shutil
+from pathlib import Path
+
+import pytest
 
 from dualgap.runtime.tasks import TaskSet
 from dualgap.storage import block_cache
-from dualgap.storage.blob_client import BlobRange
+from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.blob_messages import DeleteBlobs, ProtectedWriteSequences
-from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.block_cache import BlockCache, CacheDisk
 from dualgap.storage.digests import compute_digest
+from dualgap.storage.file_maps import find_map
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
-
-# In virtual time, by which the background writes have ended.
-WRITE_SECONDS = 1.0
 
 
 async def put_blocks(client, block_count, block_size, seed=0):
@@ -30,7 +33,6 @@ async def test_cache_survives_a_restart_and_refetches_only_corrupt_blocks():
     blocks, ranges = await put_blocks(client, 500, 100)
     cache = BlockCache(disk, client)
     assert await cache.get_ranges(ranges, 5.0) == blocks
-    await asyncio.sleep(WRITE_SECONDS)
     assert (len(disk.files), disk.sync_count) == (500, 0)
     disk.corrupt_bytes(blocks[7])
     cluster.reply_sizes.clear()
@@ -46,7 +48,6 @@ async def test_full_disk_only_causes_misses():
     cache = BlockCache(disk, client)
     for _ in range(2):
         assert await cache.get_ranges(ranges, 5.0) == blocks
-        await asyncio.sleep(WRITE_SECONDS)
 
 
 @use_virtual_time
@@ -54,13 +55,12 @@ async def test_least_recently_used_blocks_are_evicted():
     cluster, disk = MemoryCluster(1, 1), MemoryDisk()
     client = cluster.create_client()
     cache = BlockCache(disk, client)
-    cache.capacity = 5 << 20
+    disk.capacity = block_cache.MIN_FREE_SIZE + (10 << 20)
     frequent_blocks, frequent_ranges = await put_blocks(client, 4, 1 << 18)
     for seed in range(1, 13):
         blocks, ranges = await put_blocks(client, 4, 1 << 18, seed)
         assert await cache.get_ranges(frequent_ranges, 5.0) == frequent_blocks
         assert await cache.get_ranges(ranges, 5.0) == blocks
-        await asyncio.sleep(WRITE_SECONDS)
     assert cluster.call_counts["ReadExtents"] == 13
     assert disk.get_used_byte_count() < 6 << 20
 
@@ -72,23 +72,57 @@ async def test_cache_leaves_half_of_the_free_space():
     cache = BlockCache(disk, client)
     for seed in range(10):
         await cache.get_ranges((await put_blocks(client, 1, 1 << 20, seed))[1], 5.0)
-        await asyncio.sleep(WRITE_SECONDS)
     assert 3 << 20 < disk.get_used_byte_count() < 4.5 * 2**20
 
 
 @use_virtual_time
-async def test_blocks_are_not_cached_while_the_disk_is_behind(monkeypatch):
-    monkeypatch.setattr(block_cache, "MAX_UNWRITTEN_SIZE", 1)
-    client, disk = MemoryCluster(1, 1).create_client(), MemoryDisk()
-    cache = BlockCache(disk, client)
-    blocks, ranges = await put_blocks(client, 20, 1 << 20)
-    contents = await asyncio.gather(*(cache.get_ranges([item], 5.0) for item in ranges))
-    assert contents == [[block] for block in blocks]
-    await asyncio.sleep(WRITE_SECONDS)
-    assert 0 < len(disk.files) < len(blocks)
-    await cache.get_ranges(ranges, 5.0)
-    await asyncio.sleep(WRITE_SECONDS)
-    assert disk.get_used_byte_count() == 20 << 20
+async def test_spare_copies_are_reported_after_a_restart_and_evict_no_block_in_use():
+    cluster, disk = MemoryCluster(1, 1), MemoryDisk()
+    client, disk.capacity = cluster.create_client(), block_cache.MIN_FREE_SIZE + (7 << 20)
+    cache, (_, ranges) = BlockCache(disk, client), await put_blocks(client, 5, 1 << 20)
+    contents = await cache.get_ranges(ranges[:2], 5.0, [1, 2**64 - 1])
+    assert await cache.store_ranges({1: ranges[0], 3: ranges[2]}, 5.0) == [1, 3]
+    assert sorted(BlockCache(disk, client).list_keys()) == [1, 3, 2**64 - 1]
+    cluster.call_counts.clear()
+    assert await cache.store_ranges({4: ranges[3], 5: ranges[4]}, 5.0) == []
+    assert not cluster.call_counts["ReadExtents"]
+    assert {1, 2**64 - 1} <= set(cache.list_keys())
+    del contents
+    assert await cache.store_ranges({4: ranges[3], 5: ranges[4]}, 5.0) == [4, 5]
+
+
+@pytest.mark.parametrize("fault", ["corrupt", "truncated", "empty", "deleted", "unwritable"])
+@use_virtual_time
+async def test_damaged_file_is_fetched_again(tmp_path, fault):
+    client, directory = MemoryCluster(1, 1).create_client(), tmp_path / "cache"
+    cache = BlockCache(CacheDisk(directory), client)
+    blocks, ranges = await put_blocks(client, 1, 1 << 20)
+    (content,) = await cache.get_ranges(ranges, 5.0)
+    assert find_map(content)
+    (path,) = directory.iterdir()
+    if fault in ("deleted", "unwritable"):
+        shutil.rmtree(directory)
+        if fault == "unwritable":
+            directory.touch()
+            cache = BlockCache(CacheDisk(directory), client)
+    else:
+        path.write_bytes({"corrupt": bytes(1 << 20), "truncated": b"x", "empty": b""}[fault])
+    # Reading beyond the end of a mapped file raises SIGBUS.
+    assert (compute_digest(content) == ranges[0].digest) == (fault in ("deleted", "unwritable"))
+    (content,) = await cache.get_ranges(ranges, 5.0)
+    assert content == blocks[0]
+    assert bool(find_map(content)) == (fault != "unwritable")
+
+
+def test_spilled_content_has_no_name_and_is_unmapped_with_its_last_reference(tmp_path):
+    cache = BlockCache(CacheDisk(tmp_path), BlobClient(None), is_writable=False)
+    (content,) = asyncio.run(cache.spill_contents([b"rows"]))
+    find_map(content).release_pages()
+    assert (content, list(tmp_path.iterdir())) == (b"rows", [])
+    assert str(tmp_path) in Path("/proc/self/maps").read_text()
+    del content
+    gc.collect()
+    assert str(tmp_path) not in Path("/proc/self/maps").read_text()
 
 
 @use_virtual_time

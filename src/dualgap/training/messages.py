@@ -41,6 +41,19 @@ class PreloadBlocks(Request[LoadReport], frozen=True):
     dense_features: tuple[int, ...]
 
 
+class CacheBlocks(Request[bytes], frozen=True):
+    """Leader to worker: fetch spare copies to the disk, if they fit beside the blocks in use.
+
+    The reply has the keys of those that the disk now holds, as uint64.
+    """
+
+    blocks: tuple[Block, ...]
+
+
+class ListCachedBlocks(Request[bytes], frozen=True):
+    """Leader to worker: the keys of the blocks on its disk, as uint64. They are not verified."""
+
+
 class LoadBlocks(Request[LoadReport], frozen=True):
     """Leader to worker: load rows and committed duals in the background, for later attempts.
 

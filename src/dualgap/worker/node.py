@@ -5,6 +5,8 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+import numpy as np
+
 from dualgap.errors import UnavailableError
 from dualgap.membership.heartbeats import AttemptId, NodeLoad
 from dualgap.node.context import NodeContext
@@ -17,10 +19,11 @@ from dualgap.runtime.concurrency import (
 )
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.runtime.tasks import TaskSet
-from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.block_cache import BlockCache, MappingDisk
 from dualgap.storage.digests import Digest
-from dualgap.storage.disk import Disk
 from dualgap.training.messages import (
+    CacheBlocks,
+    ListCachedBlocks,
     LoadBlocks,
     LoadReport,
     PreloadBlocks,
@@ -34,7 +37,7 @@ from dualgap.worker.attempt_control import AttemptControl
 from dualgap.worker.free_memory import trim_heap
 from dualgap.worker.job import RecentResults, WorkerJob
 from dualgap.worker.operations import add_operation_handlers
-from dualgap.worker.row_store import RowStore
+from dualgap.worker.row_store import READ_TIMEOUT, RowStore
 from dualgap.worker.shard_exchange import ShardExchange
 
 # An idle worker keeps its rows in memory for this long, which covers retraining every few hours.
@@ -46,7 +49,9 @@ MAX_PRELOAD_WAIT_SECONDS = 1.0
 class Worker:
     """Without caches_blocks, it holds no rows on disk, and none in memory while it is idle."""
 
-    def __init__(self, context: NodeContext, cache_disk: Disk, caches_blocks: bool = True) -> None:
+    def __init__(
+        self, context: NodeContext, cache_disk: MappingDisk, caches_blocks: bool = True
+    ) -> None:
         self._context = context
         self._disk = cache_disk
         self._link = LeaderLink(context, "worker", self._get_load)
@@ -68,6 +73,8 @@ class Worker:
         self._control: AttemptControl | None = None
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(PreloadBlocks, self._preload_blocks)
+        context.router.add_handler(CacheBlocks, self._cache_blocks)
+        context.router.add_handler(ListCachedBlocks, self._list_cached_blocks)
         context.router.add_handler(RunAttempt, self._run_attempt)
         context.router.add_handler(ReviseAttempt, self._revise_attempt)
         context.router.add_handler(ResendUpdate, self._resend_update)
@@ -169,6 +176,16 @@ class Worker:
             MAX_PRELOAD_WAIT_SECONDS / 4,
         )
         return LoadReport(byte_count, get_loop_time() - start_time)
+
+    async def _cache_blocks(self, request: CacheBlocks) -> bytes:
+        await self._link.received_servers.wait()
+        ranges = {block.key: block.reference.location for block in request.blocks}
+        store_ranges = partial(self._block_cache.store_ranges, ranges, READ_TIMEOUT)
+        keys = await self._link.run_with_current_servers(store_ranges)
+        return np.array(keys, np.uint64).tobytes()
+
+    async def _list_cached_blocks(self, request: ListCachedBlocks) -> bytes:
+        return np.array(self._block_cache.list_keys(), np.uint64).tobytes()
 
     async def _revise_attempt(self, request: ReviseAttempt) -> None:
         if self._control is not None:

@@ -32,8 +32,6 @@ READ_TIMEOUT = 60.0
 # keep the servers and the threads busy, and to repay the millisecond that each batch costs.
 READ_BATCH_BYTES_PER_THREAD = 4 * 2**20
 CONCURRENT_READ_BATCHES = 3
-# The disk cache holds this many times the blocks of the worker's largest job.
-CACHED_JOB_COUNT = 3
 # Features keep their numbers when their rows leave, until the rows have been replaced this often.
 MAX_TURNOVER = 2
 # Rows that no job needs yet may fill this fraction of the memory.
@@ -167,8 +165,6 @@ class RowStore:
             missing = await self._reserve_memory(blocks, owned_blocks)
             batches = split_blocks(missing, READ_BATCH_BYTES_PER_THREAD * self.threads.count)
             byte_count = sum(block.reference.location.length for block in missing)
-            stored_count = sum(block.reference.location.length for block in self.blocks.values())
-            self._block_cache.reserve_capacity(CACHED_JOB_COUNT * (stored_count + byte_count))
             # Batches are added in order, so that equal loads number the features equally.
             turns = [asyncio.Event() for _ in range(len(batches) + 1)]
             turns[0].set()
@@ -266,7 +262,9 @@ class RowStore:
                 self.blocks = self.blocks | {block.key: block for block in blocks}
 
         locations = [block.reference.location for block in blocks]
-        buffers = await self._block_cache.get_ranges(locations, READ_TIMEOUT)
+        buffers = await self._block_cache.get_ranges(
+            locations, READ_TIMEOUT, [block.key for block in blocks]
+        )
         groups = await run_blocking(decode_groups, blocks, buffers, self.threads)
         await turn.wait()
         async with self.lock:
