@@ -6,12 +6,12 @@ A batch is one array with the fields below at constant offsets, which proves tha
 The dense block's values are a second array, with one row for each column.
 """
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.runtime.intrinsics import create_pointer, prefetch_address, prefetch_element
-from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.runtime.intrinsics import prefetch_element
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import (
     CURVATURE_SUM,
     DUAL_MAGNITUDE,
@@ -24,7 +24,7 @@ from dualgap.solver.certificate.row_sums import (
     SUM_COUNT,
     WEIGHT_SUM,
 )
-from dualgap.solver.kernels.arrays import Flags, Floats, Integers
+from dualgap.solver.kernels.arrays import Floats, Integers, allocate_aligned
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
@@ -33,15 +33,15 @@ from dualgap.solver.kernels.vectors import (
     store_vector,
     sum_elements,
 )
-from dualgap.solver.local.matrix import (
-    BASE_MARGINS_ADDRESS,
-    OFFSETS_ADDRESS,
-    PRIVATE_COUNT,
-    WEIGHTS_ADDRESS,
-    WORDS_ADDRESS,
-    Entries,
-    RowTable,
-    read_entries,
+from dualgap.solver.local.chunks import (
+    DENSE_VALUES,
+    ENTRY_COUNTS,
+    LABELS,
+    NEGATIVE_SCALES,
+    OFFSETS,
+    POSITIVE_SCALES,
+    WEIGHTS,
+    Chunk,
 )
 from dualgap.solver.method.losses import (
     LOSS_CODES,
@@ -63,15 +63,8 @@ BATCH_SIZE, FIELD_COUNT = 64, 28
 _TERMS = 10 * BATCH_SIZE
 SCRATCH = _TERMS + SUM_COUNT * BATCH_SIZE
 SCRATCH_FIELDS = range(SCRATCH, FIELD_COUNT * BATCH_SIZE, BATCH_SIZE)
-# The columns of list_rows.
-ADDRESS, POSITION, BLOCK = range(3)
-# Prefetch distances in rows. The second stage reads what the first has fetched.
-ROW_DISTANCE, _RECORD_DISTANCE = 80, 4
-_UNCACHED_ENTRY_COUNT = 4
 # transform_dense skips the zeros of a batch with more columns and a smaller fraction of nonzeros.
 _MIN_WIDE_COLUMN_COUNT, _MAX_SPARSE_FRACTION = 64, 0.25
-# A run is block << RUN_SHIFT | the index of its first row in that block.
-RUN_SHIFT, _ROW_MASK = 32, 2**32 - 1
 
 
 class RowSettings(NamedTuple):
@@ -108,85 +101,17 @@ def create_row_settings(problem: Problem, is_cross_thread: bool = False) -> RowS
     )
 
 
-@compile_inline_kernel
-def is_private(number: int, is_spread: Flags | None) -> bool:
-    """A pass also requires the feature to be spread: see LocalMatrix.find_spread_features."""
-    if is_spread is None:
-        return number < PRIVATE_COUNT
-    return bool(is_spread[np.uint64(min(number, PRIVATE_COUNT))])
-
-
-@compile_inline_kernel
-def prefetch_rows(
-    rows: Integers, index: int, private: Any, shared: Any, is_spread: Flags | None, is_write: bool
-) -> Entries:
-    """Fetch an upcoming row, and the records of a nearer one, whose entries are returned."""
-    for line in range(3):
-        prefetch_address(rows[np.uint64(index + ROW_DISTANCE), ADDRESS] + 64 * line, False)
-    entries = read_entries(rows[np.uint64(index + _RECORD_DISTANCE), ADDRESS])
-    for entry in range(entries.shared_count):
-        _prefetch_record(shared, entries.shared[entry], is_write)
-    for entry in range(0 if is_spread is None else entries.unspread_count):
-        number = entries.private[entry]
-        _prefetch_record(private if is_private(number, is_spread) else shared, number, is_write)
-    for entry in range(min(entries.private_count, _UNCACHED_ENTRY_COUNT)):
-        _prefetch_record(private, entries.private[entry], is_write)
-    for entry in range(entries.valued_count):
-        number = entries.valued[entry]
-        _prefetch_record(private if is_private(number, is_spread) else shared, number, is_write)
-    return entries
-
-
-@compile_inline_kernel
-def prefetch_slots(entries: Entries, private: Integers, shared: Integers) -> None:
-    for entry in range(entries.valued_count):
-        slot = entries.slots[entry]
-        _prefetch_record(private if slot < PRIVATE_COUNT else shared, slot, True)
-
-
-@compile_inline_kernel
-def _prefetch_record(records: Any, number: int, is_write: bool) -> None:
-    address = np.int64(records.ctypes.data) + records.strides[0] * number
-    if is_write:
-        prefetch_address(address, True)
-    else:
-        prefetch_address(address, False)
-
-
-@compile_kernel()
-def list_rows(
-    table: RowTable, runs: Integers, run_length: int, dense_count: int
-) -> tuple[Integers, int, Floats, Floats]:
-    """Return the rows of runs, their number, and both arrays of a batch.
-
-    The last row repeats ROW_DISTANCE times, for prefetching.
-    """
-    rows = np.empty((len(runs) * run_length + ROW_DISTANCE, 3), np.int64)
-    count = 0
-    for run in runs:  # These cache misses overlap, unlike those of the next loop.
-        offsets = table.addresses[run >> RUN_SHIFT, OFFSETS_ADDRESS] + 4 * (run & _ROW_MASK)
-        for line in range(0, 4 * run_length, 64):
-            prefetch_address(offsets + line, False)
-    for run in runs:
-        block, start = run >> RUN_SHIFT, run & _ROW_MASK
-        offsets = create_pointer(table.addresses[block, OFFSETS_ADDRESS], np.uint32)
-        words, first_row = table.addresses[block, WORDS_ADDRESS], table.first_rows[block]
-        for row in range(start, min(start + run_length, table.first_rows[block + 1] - first_row)):
-            rows[count, ADDRESS] = words + 8 * np.int64(offsets[row])
-            rows[count, POSITION], rows[count, BLOCK] = first_row + row, block
-            count += 1
-    for index in range(count, count + ROW_DISTANCE):
-        for column in range(3):
-            rows[index, column] = rows[count - 1, column]
-    batch, dense = np.empty(FIELD_COUNT * BATCH_SIZE), np.empty((dense_count, BATCH_SIZE))
-    return rows[: count + ROW_DISTANCE], count, batch, dense
+def create_batch(dense_count: int) -> tuple[Floats, Floats]:
+    """Return both arrays of a batch. dense_count includes the intercept."""
+    floats = np.dtype(np.float64)
+    batch = allocate_aligned((FIELD_COUNT * BATCH_SIZE,), floats)
+    return batch, allocate_aligned((dense_count, BATCH_SIZE), floats)
 
 
 @compile_kernel(_nrt=False)
 def load_batch(
     settings: RowSettings,
-    table: RowTable,
-    rows: Integers,
+    chunk: Chunk,
     start: int,
     size: int,
     duals: Integers,
@@ -194,41 +119,29 @@ def load_batch(
     batch: Floats,
     dense: Floats,
 ) -> None:
-    """Fill dense and the fields before SCRATCH. MARGIN lacks the sparse entries.
+    """Fill dense and the fields before SCRATCH from rows of chunk. MARGIN lacks the sparse entries.
 
-    duals may be empty.
+    duals may be empty. An expired row has the weight 0, and so its limits and its terms are 0.
     """
-    for index in range(size if len(dense) > settings.stored_dense_count else 0):
-        dense[0, index] = 1.0
+    fields, intercept_count = chunk.fields, len(dense) - settings.stored_dense_count
     for index in range(size):
-        address = rows[np.uint64(start + index), ADDRESS]
-        block = np.uint64(rows[np.uint64(start + index), BLOCK])
-        position = rows[np.uint64(start + index), POSITION]
-        prefetch_element(duals, rows[np.uint64(start + index + BATCH_SIZE), POSITION])
-        row, entries = position - table.first_rows[block], read_entries(address)
-        if entries.is_double:
-            label = _copy_dense(entries.doubles, settings.stored_dense_count, dense, index)
-        else:
-            label = _copy_dense(entries.singles, settings.stored_dense_count, dense, index)
-        label = (label - settings.label_offset) / settings.label_range
-        negative_scale, weight = table.weight_scales[block, 0], table.weight_scales[block, 1]
+        row = np.uint64(start + index)
+        label = (fields[LABELS, row] - settings.label_offset) / settings.label_range
+        negative_scale, weight = fields[NEGATIVE_SCALES, row], fields[POSITIVE_SCALES, row]
         if negative_scale != weight:
             positive_weight = label * weight
             weight = positive_weight + (1.0 - label) * negative_scale
             label = positive_weight / weight
-        if table.addresses[block, WEIGHTS_ADDRESS]:
-            weight *= create_pointer(table.addresses[block, WEIGHTS_ADDRESS], np.float64)[row]
-        base_margin = table.margin_shifts[block]
-        margins = table.addresses[block, BASE_MARGINS_ADDRESS]
-        if margins:
-            base_margin += create_pointer(margins, np.float64)[row]
-            if settings.has_residual_labels:
-                label, base_margin = _subtract_exactly(label, base_margin)
-        batch[LABEL + index], batch[WEIGHT + index] = label, weight
+        weight, base_margin = weight * fields[WEIGHTS, row], fields[OFFSETS, row]
+        if settings.has_residual_labels:
+            label, base_margin = _subtract_exactly(label, base_margin)
+        batch[LABEL + index], batch[WEIGHT + index] = label if weight > 0 else 0.0, weight
         batch[BASE_MARGIN + index] = batch[MARGIN + index] = base_margin
-        batch[DUAL + index] = duals[np.uint64(position)] if len(duals) else 0
-        count = entries.private_count + entries.shared_count + entries.valued_count
-        batch[TERM_COUNT + index] = count + len(dense) + 2
+        batch[TERM_COUNT + index] = fields[ENTRY_COUNTS, row] + (len(dense) + 2)
+    for index in range(size):
+        position = np.uint64(chunk.positions[np.uint64(start + index)])
+        prefetch_element(duals, chunk.positions[np.uint64(start + index + BATCH_SIZE)])
+        batch[DUAL + index] = duals[position] if len(duals) else 0
     for index in range(size):
         weight = batch[WEIGHT + index]
         batch[LOWER + index], batch[UPPER + index] = compute_dual_limits(
@@ -237,8 +150,11 @@ def load_batch(
         # The quotient overflows only for a weight so small that the row's dual is 0.
         batch[DUAL_SCALE + index] = min(settings.dual_unit / weight, 1e300)
     for column in range(len(dense)):
+        field, factor = np.uint64(DENSE_VALUES + column - intercept_count), dense_weights[column]
         for index in range(size):
-            batch[MARGIN + index] += dense_weights[column] * dense[column, index]
+            value = 1.0 if column < intercept_count else fields[field, np.uint64(start + index)]
+            dense[column, index] = value
+            batch[MARGIN + index] += factor * value
 
 
 @compile_kernel(fastmath=False, forceinline=True)
@@ -247,14 +163,6 @@ def _subtract_exactly(left: float, right: float) -> tuple[float, float]:
     difference = left - right
     rounded_right = left - difference
     return difference, (difference + rounded_right - left) + (right - rounded_right)
-
-
-@compile_inline_kernel
-def _copy_dense(values: Any, count: int, dense: Floats, index: int) -> float:
-    """values has a label, which is returned, and then the last count columns of dense."""
-    for column in range(count):
-        dense[np.uint64(len(dense) - count + column), index] = values[1 + column]
-    return np.float64(values[0])
 
 
 @compile_kernel(_nrt=False)

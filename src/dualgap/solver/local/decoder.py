@@ -1,0 +1,354 @@
+"""Decodes tiles into a chunk. No other kernel of the solver knows the format of a block.
+
+A block may be mapped from a failing disk, so each visit copies the tile and compares the copy's
+checksum. Whatever its content, no access is out of bounds: every count, width and end is checked.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from dualgap.rows.packed.arrays import copy_with_checksum, read_width, unpack_array, unpack_numbers
+from dualgap.rows.packed.layout import (
+    HEADER_SIZE,
+    LIST_COUNT,
+    MAX_WIDTH,
+    TIER_BASES,
+    TIER_COUNT,
+    TILE_ROW_COUNT,
+    UNCODED,
+    VALUED,
+)
+from dualgap.runtime.intrinsics import (
+    copy_line,
+    create_pointer,
+    get_array_address,
+    load_word,
+    prefetch_to_level_2,
+)
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.local.block_table import (
+    DENSE,
+    DENSE_FILTER_MASK,
+    SHARED,
+    TARGET_MASK,
+    TILE_MASK,
+    TILE_SHIFT,
+    BlockTable,
+)
+from dualgap.solver.local.chunks import (
+    CORRUPT_BLOCK,
+    DENSE_VALUES,
+    ENTRY_COUNTS,
+    LABELS,
+    MAX_LOOKAHEAD,
+    NEGATIVE_SCALES,
+    OFFSETS,
+    POSITIVE_SCALES,
+    PRIVATE_ENDS,
+    PRIVATE_GROUP_SIZE,
+    ROW_COUNT,
+    SHARED_ENDS,
+    VALUED_ENDS,
+    WEIGHTS,
+    Chunk,
+    Visits,
+)
+
+_ALL_ROWS = 2**TILE_ROW_COUNT - 1
+_MAX_PREFETCH_BYTE_COUNT = 8192
+
+
+@compile_kernel(_nrt=False)
+def decode_chunk(table: BlockTable, visits: Visits, start: int, chunk: Chunk) -> int:
+    """Decode the visits from start on until chunk is full, and return the index of the next one.
+
+    After a corrupt tile, the chunk has no rows and no visit remains.
+    """
+    row_count, ends = 0, chunk.ends
+    max_row_count = len(chunk.positions) - MAX_LOOKAHEAD - TILE_ROW_COUNT
+    max_end = len(chunk.private) - MAX_LOOKAHEAD - chunk.buffers.entry_capacity
+    while start < len(visits.tiles) and row_count <= max_row_count:
+        end = max(ends[PRIVATE_ENDS, row_count], ends[SHARED_ENDS, row_count])
+        if max(end, ends[VALUED_ENDS, row_count]) > max_end:
+            break
+        _prefetch_tiles(table, visits, start)
+        mask = np.int64(visits.masks[start]) if len(visits.masks) else _ALL_ROWS
+        row_count = _decode_tile(table, visits.tiles[start], mask, chunk, row_count)
+        if row_count < 0:
+            chunk.status[ROW_COUNT] = 0
+            chunk.status[CORRUPT_BLOCK] = 1 + (visits.tiles[start] >> TILE_SHIFT)
+            return len(visits.tiles)
+        start += 1
+    chunk.status[ROW_COUNT] = row_count
+    return start
+
+
+@compile_inline_kernel
+def _locate_offsets(table: BlockTable, tile: int) -> Any:
+    address = table.blocks[np.uint64(tile >> TILE_SHIFT)].address
+    return address + HEADER_SIZE + 4 * (tile & TILE_MASK)
+
+
+@compile_inline_kernel
+def _prefetch_tiles(table: BlockTable, visits: Visits, index: int) -> None:
+    """Each of the three stages reads what an earlier call has fetched."""
+    tiles, last = visits.tiles, len(visits.tiles) - 1
+    record = get_array_address(table.blocks)
+    record += table.blocks.itemsize * (tiles[np.uint64(min(last, index + 5))] >> TILE_SHIFT)
+    for line in range(3):
+        prefetch_to_level_2(record + 64 * line)
+    prefetch_to_level_2(_locate_offsets(table, tiles[np.uint64(min(last, index + 3))]))
+    tile = tiles[np.uint64(min(last, index + 1))]
+    offsets = load_word(_locate_offsets(table, tile))
+    first, address = offsets & 2**32 - 1, table.blocks[np.uint64(tile >> TILE_SHIFT)].address
+    for line in range(0, min(_MAX_PREFETCH_BYTE_COUNT, (offsets >> 32) - first) + 63, 64):
+        prefetch_to_level_2(address + first + line)
+
+
+@compile_inline_kernel
+def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: int) -> int:
+    """Append the tile's rows to the first rows of chunk. Return their total, or -1."""
+    block, index = table.blocks[np.uint64(tile >> TILE_SHIFT)], tile & TILE_MASK
+    offsets, content = load_word(_locate_offsets(table, tile)), chunk.buffers.content
+    start, stop = offsets & 2**32 - 1, offsets >> 32
+    word_count, position = (stop - start >> 3) - 1, get_array_address(content)
+    if not (0 < word_count <= len(content) // 2 and stop <= block.byte_count):
+        return -1
+    source, seed = block.address + start, np.int64(block.seed) + index
+    if copy_with_checksum(position, source + 8, word_count, seed) != load_word(source):
+        return -1
+    end, first_row = position + 8 * word_count, TILE_ROW_COUNT * index
+    size = min(TILE_ROW_COUNT, block.row_count - first_row)
+    position, starts, has_exceptions = _unpack_lists(table, block, position, end, size, chunk)
+    column_count = _unpack_fields(table, block, position, end, starts[-1], size, chunk, first)
+    if column_count < 0:
+        return -1
+    fields, first_position = chunk.fields, table.first_rows[np.uint64(tile >> TILE_SHIFT)]
+    intervals = create_pointer(block.interval_address + 2 * first_row, np.uint16)
+    for row in range(size):
+        own = np.uint64(first + row)
+        chunk.positions[own] = first_position + first_row + row
+        fields[OFFSETS, own] += block.margin_shift
+        fields[NEGATIVE_SCALES, own] = block.negative_scale
+        fields[POSITIVE_SCALES, own] = block.positive_scale
+    for row in range(size if block.interval_address else 0):
+        factor = table.factors[np.uint64(block.factor_start + intervals[row])]
+        fields[NEGATIVE_SCALES, np.uint64(first + row)] *= factor
+        fields[POSITIVE_SCALES, np.uint64(first + row)] *= factor
+    return _merge_lists(table, starts, has_exceptions, column_count, mask, size, chunk, first)
+
+
+@compile_inline_kernel
+def _unpack_lists(
+    table: BlockTable, block: Any, position: int, end: int, size: int, chunk: Chunk
+) -> tuple[int, tuple[int, ...], bool]:
+    """Fill the buffers counts and items. Coded and valued items become targets.
+
+    Return the next position, which exceeds end if the lists are invalid; the index of the first
+    item of each list but tier 0, followed by the number of valued items; and whether a binary item
+    may belong to another list of the chunk.
+    """
+    counts, buffer, union = chunk.buffers.counts, chunk.buffers.items, np.uint32(0)
+    table_address = get_array_address(table.targets) + 4 * (block.column_start + block.column_count)
+    total = count = tier_1 = tier_2 = tier_3 = uncoded = valued = 0
+    for kind in range(LIST_COUNT):
+        tier_1, tier_2, tier_3, uncoded, valued = tier_2, tier_3, uncoded, valued, total
+        position = unpack_array(position, get_array_address(counts) + 128 * kind, size, 0)
+        count = 0
+        for row in range(size):
+            count += counts[kind, row]
+        width, base = read_width(position), TIER_BASES[min(kind, TIER_COUNT - 1)]
+        is_valid = width <= MAX_WIDTH - (kind != VALUED) and position < end
+        if kind < TIER_COUNT and count:
+            is_valid &= base + (1 << width) <= block.target_count
+        if not is_valid or total + count > table.max_tile_nonzero_count:
+            return end + 1, (0, 0, 0, 0, 0, 0), False
+        address = get_array_address(buffer) + 4 * total
+        position, total = unpack_array(position, address, count, 0), total + count
+        if position >= end:
+            return end + 1, (0, 0, 0, 0, 0, 0), False
+        items = create_pointer(address, np.uint32)
+        if kind < TIER_COUNT:
+            targets = create_pointer(table_address + 4 * base, np.uint32)
+            for entry in range(count):
+                items[entry] = target = targets[items[entry]]
+                union = np.uint32(union | target)
+        elif kind == VALUED:
+            targets = create_pointer(table_address, np.uint32)
+            for entry in range(count):
+                key = np.int64(items[entry])
+                target = targets[min(key >> 1, block.target_count - 1)]
+                items[entry] = SHARED + (key >> 1) if key & 1 else np.int64(target)
+                if block.has_uncoded_dense and key & 1:
+                    items[entry] = _find_target(table, key >> 1)
+    starts = tier_1, tier_2, tier_3, uncoded, valued, count
+    return position, starts, union >= SHARED or block.has_uncoded_dense != 0
+
+
+@compile_inline_kernel
+def _unpack_fields(
+    table: BlockTable,
+    block: Any,
+    position: int,
+    end: int,
+    valued_count: int,
+    size: int,
+    chunk: Chunk,
+    first: int,
+) -> int:
+    """Unpack every array of numbers. Return the number of columns that are not dense, or -1.
+
+    The buffer numbers receives the valued items' values, and then the target and the values of each
+    of those columns.
+    """
+    fields, buffer, column_count = chunk.fields, chunk.buffers.numbers, 0
+    numbers = get_array_address(table.numbers) + 8 * block.number_start
+    for field in range(DENSE_VALUES, len(fields) if block.has_listed_dense else 0):
+        for row in range(size):
+            fields[field, np.uint64(first + row)] = 0.0
+    array_count = block.label_count + 2 + block.column_count
+    is_all_dense = block.column_count == len(table.dense_keys) and not block.has_listed_dense
+    if is_all_dense and not table.has_dense_values:
+        array_count -= block.column_count
+    for array in range(-1, array_count):
+        free, field = valued_count + (1 + TILE_ROW_COUNT) * column_count, -1
+        if array == block.label_index:
+            field = LABELS
+        elif block.label_count <= array < block.label_count + 2:
+            field = WEIGHTS + array - block.label_count
+        elif array >= block.label_count:
+            target = table.targets[np.uint64(block.column_start + array - block.label_count - 2)]
+            if target >= DENSE:
+                field = DENSE_VALUES + (target & TARGET_MASK)
+            else:
+                buffer[np.uint64(free)] = target
+                column_count += 1
+        address, count = get_array_address(buffer) + 8 * (free + 1), size
+        if array < 0:
+            address, count = get_array_address(buffer), valued_count
+        elif field >= 0:
+            address = get_array_address(fields) + fields.strides[0] * field + 8 * first
+        width = read_width(position) if position < end else MAX_WIDTH
+        if 1 << min(width, MAX_WIDTH) > block.number_count:
+            return -1
+        codes = get_array_address(chunk.buffers.codes)
+        position = unpack_numbers(position, numbers, codes, address, count)
+    return column_count if position <= end else -1
+
+
+@compile_kernel(_nrt=False)
+def _search_dense_keys(keys: Any, feature: int) -> int:
+    low, high = 0, len(keys) - 1
+    while low < high:
+        middle = low + high >> 1
+        low, high = (middle + 1, high) if keys[middle] >> 32 < feature else (low, middle)
+    return DENSE + (keys[low] & TARGET_MASK) if keys[low] >> 32 == feature else SHARED + feature
+
+
+@compile_inline_kernel
+def _find_target(table: BlockTable, feature: int) -> int:
+    """Return the target of an uncoded feature."""
+    if table.dense_filter[np.uint64(feature & DENSE_FILTER_MASK)]:
+        return _search_dense_keys(table.dense_keys, feature)
+    return SHARED + feature
+
+
+@compile_inline_kernel
+def _append_items(target: int, source: int, count: int) -> tuple[int, int]:
+    """Copy count uint32, and up to 16 more. Return the addresses after them."""
+    copy_line(target, source)
+    if count > 16:
+        for line in range(64, 4 * count, 64):
+            copy_line(target + line, source + line)
+    return target + 4 * count, source + 4 * count
+
+
+@compile_inline_kernel
+def _add_entry(chunk: Chunk, row: int, ends: Any, target: int, value: float) -> Any:
+    """Return the three ends after the entry."""
+    private, shared, valued = ends
+    if target >= DENSE:
+        chunk.fields[np.uint64(DENSE_VALUES + (target & TARGET_MASK)), np.uint64(row)] = value
+    elif value != 1:
+        chunk.valued[np.uint64(valued)], chunk.values[np.uint64(valued)] = target, value
+        valued += 1
+    elif target >= SHARED:
+        chunk.shared[np.uint64(shared)] = target & TARGET_MASK
+        shared += 1
+    else:
+        chunk.private[np.uint64(private)] = target
+        private += 1
+    return private, shared, valued
+
+
+@compile_inline_kernel
+def _move_exceptions(table: BlockTable, chunk: Chunk, row: int, firsts: Any, ends: Any) -> Any:
+    """Move each binary entry of the last row to where its target belongs. Return the new ends."""
+    private_end, shared_end, _ = ends
+    ends = firsts
+    for entry in range(firsts[SHARED_ENDS], shared_end):
+        target = _find_target(table, np.int64(chunk.shared[np.uint64(entry)]))
+        ends = _add_entry(chunk, row, ends, target, 1.0)
+    for entry in range(firsts[PRIVATE_ENDS], private_end):
+        ends = _add_entry(chunk, row, ends, np.int64(chunk.private[np.uint64(entry)]), 1.0)
+    return ends
+
+
+@compile_inline_kernel
+def _merge_lists(
+    table: BlockTable,
+    starts: tuple[int, ...],
+    has_exceptions: bool,
+    column_count: int,
+    mask: int,
+    size: int,
+    chunk: Chunk,
+    first: int,
+) -> int:
+    """Append the entries of the rows in mask, and return the chunk's row count."""
+    counts, items, numbers = chunk.buffers.counts, chunk.buffers.items, chunk.buffers.numbers
+    tier_0, valued_entry, row = get_array_address(items), 0, first
+    tier_1, tier_2, tier_3 = tier_0 + 4 * starts[0], tier_0 + 4 * starts[1], tier_0 + 4 * starts[2]
+    uncoded, valued_start, valued_count = tier_0 + 4 * starts[3], starts[4], starts[5]
+    private, shared = get_array_address(chunk.private), get_array_address(chunk.shared)
+    firsts = (
+        np.int64(chunk.ends[PRIVATE_ENDS, np.uint64(first)]),
+        np.int64(chunk.ends[SHARED_ENDS, np.uint64(first)]),
+        np.int64(chunk.ends[VALUED_ENDS, np.uint64(first)]),
+    )
+    for index in range(size):
+        address = private + 4 * firsts[PRIVATE_ENDS]
+        address, tier_3 = _append_items(address, tier_3, np.int64(counts[3, index]))
+        address, tier_2 = _append_items(address, tier_2, np.int64(counts[2, index]))
+        address, tier_1 = _append_items(address, tier_1, np.int64(counts[1, index]))
+        address, tier_0 = _append_items(address, tier_0, np.int64(counts[0, index]))
+        count = np.int64(counts[UNCODED, index])
+        _, uncoded = _append_items(shared + 4 * firsts[SHARED_ENDS], uncoded, count)
+        ends = address - private >> 2, firsts[SHARED_ENDS] + count, firsts[VALUED_ENDS]
+        valued_first, valued_entry = valued_entry, valued_entry + counts[VALUED, index]
+        if not mask >> index & 1:
+            continue
+        if row < first + index:
+            chunk.positions[np.uint64(row)] = chunk.positions[np.uint64(first + index)]
+            for field in range(len(chunk.fields)):
+                chunk.fields[field, np.uint64(row)] = chunk.fields[field, np.uint64(first + index)]
+        if has_exceptions:
+            ends = _move_exceptions(table, chunk, row, firsts, ends)
+        for entry in range(valued_first, valued_entry):
+            target = np.int64(items[np.uint64(valued_start + entry)])
+            ends = _add_entry(chunk, row, ends, target, numbers[np.uint64(entry)])
+        for column in range(column_count):
+            start = valued_count + (1 + TILE_ROW_COUNT) * column
+            value = numbers[np.uint64(start + 1 + index)]
+            if value != 0:
+                ends = _add_entry(chunk, row, ends, np.int64(numbers[np.uint64(start)]), value)
+        count = ends[0] + ends[1] + ends[2] - firsts[0] - firsts[1] - firsts[2]
+        chunk.fields[ENTRY_COUNTS, np.uint64(row)] = count
+        for entry in range(PRIVATE_GROUP_SIZE):
+            chunk.private[np.uint64(ends[PRIVATE_ENDS] + entry)] = 0
+        firsts = ends[0] + PRIVATE_GROUP_SIZE - 1 & -PRIVATE_GROUP_SIZE, ends[1], ends[2]
+        row += 1
+        for kind in range(3):
+            chunk.ends[kind, np.uint64(row)] = firsts[kind]
+    return row
