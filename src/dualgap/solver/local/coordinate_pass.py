@@ -10,18 +10,23 @@ where offset_j grows by gain_j times this worker's own change of v_j, and progre
 during the pass. The dense block adds a linear term in the coordinates T x, in which its gain is a
 scalar. The step is rounded to a multiple of the quantum. The same loads give the base margin.
 
-Sums are exact: each thread has its own for private features, and adds atomically to the others.
-For the dense block, and for private features whose rows are spread over all threads, each thread
-acts as a worker of its own. Other offsets are shared without atomics: they only steer the steps.
+Sums are exact: each thread has its own for private records, and adds atomically to the others.
+For the dense block and for private records, each thread acts as a worker of its own. Other offsets
+are shared without atomics: they only steer the steps.
 """
 
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from dualgap.runtime.intrinsics import add_element
+from dualgap.runtime.intrinsics import (
+    add_element,
+    cast_to_single,
+    get_array_address,
+    prefetch_address,
+)
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
-from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Records
+from dualgap.solver.kernels.arrays import Floats, Integers, Records
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
@@ -34,7 +39,6 @@ from dualgap.solver.kernels.vectors import (
     sum_products,
 )
 from dualgap.solver.local.batches import (
-    ADDRESS,
     BATCH_SIZE,
     DUAL,
     DUAL_SCALE,
@@ -42,22 +46,29 @@ from dualgap.solver.local.batches import (
     LOWER,
     MARGIN,
     NEW_DUAL,
-    POSITION,
-    ROW_DISTANCE,
     SCRATCH_FIELDS,
     UPPER,
     WEIGHT,
     RowSettings,
     add_row_sums,
-    is_private,
-    list_rows,
     load_batch,
-    prefetch_rows,
-    prefetch_slots,
     sum_dense_products,
     transform_dense,
 )
-from dualgap.solver.local.matrix import PRIVATE_COUNT, Entries, RowTable, read_entries
+from dualgap.solver.local.block_table import SHARED, BlockTable
+from dualgap.solver.local.chunks import (
+    PRIVATE_ENDS,
+    PRIVATE_GROUP_SIZE,
+    ROW_COUNT,
+    SHARED_ENDS,
+    VALUED_ENDS,
+    Chunk,
+    Visits,
+    shuffle_chunk,
+)
+from dualgap.solver.local.decoder import decode_chunk
+from dualgap.solver.local.numbering import rank_chunk
+from dualgap.solver.local.records import SparseRecords
 from dualgap.solver.method.losses import (
     compute_coordinate_step,
     compute_dual_slack,
@@ -67,16 +78,15 @@ from dualgap.solver.method.losses import (
 from dualgap.solver.method.penalty import apply_soft_threshold
 from dualgap.solver.parameters import DualRepair
 
-# All that the pass needs for one feature, in half a cache line. weight is that of the base model.
-# change is the exact change of the binary limb of v. An offset starts within +-threshold.
-_FLOAT_FIELDS = [(name, "f4") for name in ("threshold", "slope", "offset", "gain")]
-RECORD_TYPE = np.dtype([("weight", "f8"), ("change", "i8"), *_FLOAT_FIELDS], align=True)
 # Lanes of load_fields(record, "threshold").
 _SLOPE, _OFFSET, _GAIN = 1, 2, 3
 # _STEP is the unrounded step per unit of row weight. The last three are terms of PassMeasures.
 _MATCHING_MARGIN, _LOCAL_MARGIN, _CURVATURE, _STEP, _MEASURES = SCRATCH_FIELDS[:5]
 MEASURE_COUNT = 3
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
+# Shared and valued records are prefetched this many entries ahead, and so are the first private
+# records of the row that is this many rows ahead.
+_ENTRY_DISTANCE, _ROW_DISTANCE, _UNCACHED_ENTRY_COUNT = 32, 2, 8
 Sums = tuple[float, float, float]
 
 
@@ -85,7 +95,6 @@ class PassSettings(NamedTuple):
     of its dense values and DenseModel.slopes, in place of a coordinate step."""
 
     rows: RowSettings
-    run_length: int
     has_thresholds: bool
     is_repair: bool
     quantum: float
@@ -110,28 +119,25 @@ class DenseModel(NamedTuple):
     dual_changes: Floats = np.zeros(0)
 
 
-class SparseState(NamedTuple):
-    """words is records as four int64 each. valued_sums has the two limbs of each slot's change."""
-
-    records: Records
-    words: Integers
-    valued_sums: Integers
-
-
 class ThreadState(NamedTuple):
-    """Only shared is common to all threads. dense_sums has both limbs of each column's change."""
+    """A thread's copy of the private records, its sums and its buffers.
 
-    shared: SparseState
-    private: SparseState
-    is_spread: Flags
+    private_sums and dense_sums have both limbs of each valued change.
+    """
+
+    private: Records
+    private_sums: Integers
     dense_offsets: Floats
     dense_sums: Integers
     row_sums: Floats
     measures: Floats
+    batch: Floats
+    dense: Floats
+    transformed: Floats
 
 
 class Progress(NamedTuple):
-    """The progress of the shared and of the private slopes before some runs, and its increases."""
+    """The progress of the shared and of the private slopes before some rows, and its increases."""
 
     shared: float
     shared_increase: float
@@ -139,36 +145,67 @@ class Progress(NamedTuple):
     private_increase: float
 
 
-@compile_kernel()
-def visit_runs(
+class Call(NamedTuple):
+    """Unless shuffle_seed is 0, the rows of each chunk are visited in random order."""
+
+    visits: Visits
+    progress: Progress
+    has_row_sums: bool = False
+    shuffle_seed: int = 0
+
+
+@compile_kernel(_nrt=False)
+def visit_tiles(
     settings: PassSettings,
-    table: RowTable,
-    runs: Integers,
-    progress: Progress,
-    is_first_visit: bool,
+    table: BlockTable,
+    call: Call,
     duals: Integers,
     model: DenseModel,
+    records: SparseRecords,
     state: ThreadState,
+    chunks: tuple[Chunk, Chunk],
 ) -> int:
-    """Take a step for each row of runs, none of which may repeat, and return their number."""
-    rows, row_count, batch, dense = list_rows(table, runs, settings.run_length, len(model.weights))
-    transformed = np.empty((BATCH_SIZE, len(model.slopes)))
-    for start in range(0, row_count, BATCH_SIZE):
-        size = min(BATCH_SIZE, row_count - start)
-        load_batch(settings.rows, table, rows, start, size, duals, model.weights, batch, dense)
-        transform_dense(model.transform, dense, size, transformed)
-        _match_margins(settings.rows.loss, size, batch)
-        _take_steps(settings, rows, start, size, progress, batch, transformed, model, duals, state)
-        for column in range(len(dense)):
-            scales = ProductScales(model.scales[column, 0], model.scales[column, 1])
-            new = sum_dense_products(batch, NEW_DUAL, size, dense[column], scales)
-            old = sum_dense_products(batch, DUAL, size, dense[column], scales)
-            state.dense_sums[0, column] += new[0] - old[0]
-            state.dense_sums[1, column] += new[1] - old[1]
-        if is_first_visit:
-            add_row_sums(settings.rows, settings.repair, size, batch, state.row_sums)
-        _measure_steps(settings, size, batch, state.measures)
+    """Take a step for each row of the call, none of which may repeat, and return their number."""
+    stop = row_count = 0
+    tile_count, batch, dense = len(call.visits.tiles), state.batch, state.dense
+    while stop < tile_count:
+        first, stop = stop, decode_chunk(table, call.visits, stop, chunks[0])
+        rank_chunk(records.numbering, records.slots, chunks[0])
+        if call.shuffle_seed:
+            shuffle_chunk(chunks[0], call.shuffle_seed + first, chunks[1])
+        chunk = chunks[1 if call.shuffle_seed else 0]
+        count = chunk.status[ROW_COUNT]
+        for start in range(0, count, BATCH_SIZE):
+            size = min(BATCH_SIZE, count - start)
+            load_batch(settings.rows, chunk, start, size, duals, model.weights, batch, dense)
+            transform_dense(model.transform, dense, size, state.transformed)
+            _match_margins(settings.rows.loss, size, batch)
+            fraction = (stop - first) / (tile_count * count)
+            progress = _select_progress(
+                call.progress, first / tile_count + start * fraction, fraction
+            )
+            rows = start, size, row_count
+            _take_steps(settings, chunk, rows, progress, model, records, state)
+            for index in range(size):
+                position = np.uint64(chunk.positions[np.uint64(start + index)])
+                duals[position] = batch[NEW_DUAL + index]
+            _add_dense_changes(model.scales, size, batch, dense, state.dense_sums)
+            if call.has_row_sums:
+                add_row_sums(settings.rows, settings.repair, size, batch, state.row_sums)
+            _measure_steps(settings, size, batch, state.measures)
+            row_count += size
     return row_count
+
+
+@compile_inline_kernel
+def _select_progress(progress: Progress, start: float, length: float) -> Progress:
+    shared, shared_increase, private, private_increase = progress
+    return Progress(
+        shared + start * shared_increase,
+        length * shared_increase,
+        private + start * private_increase,
+        length * private_increase,
+    )
 
 
 @compile_kernel(_nrt=False)
@@ -178,27 +215,39 @@ def _match_margins(loss: int, size: int, batch: Floats) -> None:
         batch[_MATCHING_MARGIN + index] = compute_matching_margin(loss, dual, batch[LABEL + index])
 
 
-@compile_inline_kernel
+@compile_kernel(_nrt=False)
+def _add_dense_changes(
+    scales: Floats, size: int, batch: Floats, dense: Floats, sums: Integers
+) -> None:
+    for column in range(len(dense)):
+        column_scales = ProductScales(scales[column, 0], scales[column, 1])
+        new = sum_dense_products(batch, NEW_DUAL, size, dense[column], column_scales)
+        old = sum_dense_products(batch, DUAL, size, dense[column], column_scales)
+        sums[0, column] += new[0] - old[0]
+        sums[1, column] += new[1] - old[1]
+
+
+@compile_kernel(_nrt=False)
 def _take_steps(
     settings: PassSettings,
-    rows: Integers,
-    start: int,
-    size: int,
+    chunk: Chunk,
+    rows: tuple[int, int, int],
     progress: Progress,
-    batch: Floats,
-    transformed: Floats,
     model: DenseModel,
-    duals: Integers,
+    records: SparseRecords,
     state: ThreadState,
 ) -> None:
+    """rows has the batch's start in chunk, its size, and its start in the call.
+
+    progress has the increases for one row.
+    """
+    (start, size, call_row), batch, transformed = rows, state.batch, state.transformed
     loss, offsets, width = settings.rows.loss, state.dense_offsets, len(model.slopes)
-    inverse_quantum, row_fraction = 1.0 / settings.quantum, 1.0 / (len(rows) - ROW_DISTANCE)
+    inverse_quantum = 1.0 / settings.quantum
     for index in range(size):
-        entries = read_entries(rows[np.uint64(start + index), ADDRESS])
-        fraction = (start + index + 1) * row_fraction
-        private = progress.private + fraction * progress.private_increase
-        common = progress.shared + fraction * progress.shared_increase
-        sums = _sum_row(entries, settings, state, private, common)
+        private = progress.private + (index + 1) * progress.private_increase
+        common = progress.shared + (index + 1) * progress.shared_increase
+        sums = _sum_row(settings, chunk, start + index, records, state, private, common)
         changes = squares = create_zeros(np.float64, LANE_COUNT)
         for lane in range(0, width, LANE_COUNT):
             values = load_vector(transformed, index * width + lane)
@@ -214,10 +263,10 @@ def _take_steps(
         if settings.is_repair:
             slope = sum_products(transformed, index * width, model.slopes, 0, width)
             # With this dither, steps below the quantum are rounded without bias.
-            dither = ((start + index) * _GOLDEN_RATIO % 1.0 - 0.5) * batch[DUAL_SCALE + index]
+            dither = ((call_row + index) * _GOLDEN_RATIO % 1.0 - 0.5) * batch[DUAL_SCALE + index]
             step = slope * compute_dual_slack(loss, dual, label) + dither * settings.quantum
             if len(model.dual_changes):
-                step = model.dual_changes[start + index] * batch[DUAL_SCALE + index]
+                step = model.dual_changes[call_row + index] * batch[DUAL_SCALE + index]
         else:
             matching = batch[_MATCHING_MARGIN + index]
             step = compute_coordinate_step(loss, dual, label, matching, local_margin, curvature)
@@ -231,59 +280,94 @@ def _take_steps(
         batch[_CURVATURE + index], batch[_STEP + index] = curvature, step
         batch[NEW_DUAL + index] = old_dual + change
         # These execute during the step's latency, and a misprediction below does not discard them.
-        upcoming = prefetch_rows(
-            rows, start + index, state.private.words, state.shared.words, state.is_spread, True
-        )
-        prefetch_slots(upcoming, state.private.valued_sums, state.shared.valued_sums)
+        upcoming = np.int64(chunk.ends[PRIVATE_ENDS, np.uint64(start + index + _ROW_DISTANCE)])
+        for entry in range(upcoming, upcoming + _UNCACHED_ENTRY_COUNT):
+            _prefetch_record(state.private, chunk.private[np.uint64(entry)])
         if change != 0.0:
-            duals[np.uint64(rows[np.uint64(start + index), POSITION])] = np.int64(old_dual + change)
             dense_step = change * (settings.rows.dual_unit * model.gain)
             for lane in range(0, width, LANE_COUNT):
                 values = load_vector(transformed, index * width + lane)
                 store_vector(offsets, lane, load_vector(offsets, lane) + values * dense_step)
-            _update_records(settings, entries, old_dual, change, state)
+            _update_records(settings, chunk, start + index, old_dual, change, records, state)
 
 
-@compile_kernel(inline="always")
-def _get_record(state: ThreadState, number: int) -> Any:
-    records = state.private.records if is_private(number, state.is_spread) else state.shared.records
-    return records[number]
+@compile_inline_kernel
+def _prefetch_record(records: Any, number: Any) -> None:
+    prefetch_address(get_array_address(records) + records.strides[0] * np.int64(number), True)
+
+
+@compile_inline_kernel
+def _list_entries(chunk: Chunk, kind: int, row: int) -> range:
+    ends = chunk.ends
+    return range(np.uint64(ends[kind, np.uint64(row)]), np.uint64(ends[kind, np.uint64(row + 1)]))
 
 
 @compile_inline_kernel
 def _sum_row(
-    entries: Entries, settings: PassSettings, state: ThreadState, private: float, common: float
+    settings: PassSettings,
+    chunk: Chunk,
+    row: int,
+    records: SparseRecords,
+    state: ThreadState,
+    private: float,
+    common: float,
 ) -> Sums:
     """Return the base margin, its local change and the curvature."""
-    records, shared = state.private.records, state.shared.records
-    sums, start = (0.0, 0.0, 0.0), entries.unspread_count
-    if settings.has_thresholds:
-        for entry in range(start, entries.private_count):
-            sums = _add_entry(sums, records[entries.private[entry]], settings, 1.0, private)
-        for entry in range(entries.shared_count):
-            sums = _add_entry(sums, shared[entries.shared[entry]], settings, 1.0, common)
+    sums, distance = (0.0, 0.0, 0.0), np.uint64(_ENTRY_DISTANCE)
+    if records.is_wide:
+        for entry in _list_entries(chunk, SHARED_ENDS, row):
+            _prefetch_record(records.wide, chunk.shared[entry + distance])
+            sums = _add_entry(sums, records.wide[chunk.shared[entry]], settings, 1.0, common)
     else:
-        own = _sum_records(records, entries.private, start, entries.private_count, private)
-        other = _sum_records(shared, entries.shared, 0, entries.shared_count, common)
-        sums = own[0] + other[0], own[1] + other[1], own[2] + other[2]
-    for entry in range(entries.unspread_count):
-        number = entries.private[entry]
-        progress = private if is_private(number, state.is_spread) else common
-        sums = _add_entry(sums, _get_record(state, number), settings, 1.0, progress)
-    for entry in range(entries.valued_count):
-        number, value = entries.valued[entry], entries.values[entry]
-        progress = private if is_private(number, state.is_spread) else common
-        sums = _add_entry(sums, _get_record(state, number), settings, value, progress)
+        margin, slope, change, gain = 0.0, np.float32(0), 0.0, np.float32(0)
+        for entry in _list_entries(chunk, SHARED_ENDS, row):
+            _prefetch_record(records.compact, chunk.shared[entry + distance])
+            record = records.compact[chunk.shared[entry]]
+            record_gain = cast_to_single(record.gain << 16)
+            margin += record.weight
+            slope += cast_to_single(record.slope << 16)
+            change += record_gain * np.float64(record.change)
+            gain += record_gain
+        sums = margin, change * settings.rows.dual_unit + common * slope, np.float64(gain)
+    if settings.has_thresholds:
+        for entry in _list_entries(chunk, PRIVATE_ENDS, row):
+            sums = _add_entry(sums, state.private[chunk.private[entry]], settings, 1.0, private)
+    else:
+        own = _sum_private(state.private, chunk, row, private)
+        sums = sums[0] + own[0], sums[1] + own[1], sums[2] + own[2]
+    for entry in _list_entries(chunk, VALUED_ENDS, row):
+        number, upcoming = chunk.valued[entry], chunk.valued[entry + distance]
+        _prefetch_record(_select_records(records, state, upcoming), upcoming % SHARED)
+        is_slot = upcoming >= SHARED
+        _prefetch_record(records.slot_sums if is_slot else state.private_sums, upcoming % SHARED)
+        record = _select_records(records, state, number)[np.uint64(number % SHARED)]
+        progress = common if number >= SHARED else private
+        sums = _add_entry(sums, record, settings, chunk.values[entry], progress)
     return sums
 
 
+@compile_kernel(inline="always")
+def _select_records(records: SparseRecords, state: ThreadState, number: Any) -> Records:
+    return records.slot_records if number >= SHARED else state.private
+
+
 @compile_inline_kernel
-def _sum_records(records: Records, numbers: Any, start: int, stop: int, progress: float) -> Sums:
+def _sum_private(records: Records, chunk: Chunk, row: int, progress: float) -> Sums:
     """The same as _add_entry for values of 1 and thresholds of 0, in vectors."""
-    margin, fields = 0.0, create_zeros(np.float32, 4)
-    for entry in range(start, stop):
-        margin += records[numbers[entry]].weight
-        fields = fields + load_fields(records[numbers[entry]], "threshold")
+    margin, fields, numbers = 0.0, create_zeros(np.float32, 4), chunk.private
+    start, stop = (
+        chunk.ends[PRIVATE_ENDS, np.uint64(row)],
+        chunk.ends[PRIVATE_ENDS, np.uint64(row + 1)],
+    )
+    for group in range(start // PRIVATE_GROUP_SIZE, stop // PRIVATE_GROUP_SIZE):
+        entry = PRIVATE_GROUP_SIZE * group
+        first, second = records[numbers[np.uint64(entry)]], records[numbers[np.uint64(entry + 1)]]
+        third = records[numbers[np.uint64(entry + 2)]]
+        fourth = records[numbers[np.uint64(entry + 3)]]
+        margin += (first.weight + second.weight) + (third.weight + fourth.weight)
+        pair = load_fields(first, "threshold") + load_fields(second, "threshold")
+        other_pair = load_fields(third, "threshold") + load_fields(fourth, "threshold")
+        fields = fields + (pair + other_pair)
     return margin, fields[_OFFSET] + progress * fields[_SLOPE], np.float64(fields[_GAIN])
 
 
@@ -303,33 +387,38 @@ def _add_entry(
 
 @compile_inline_kernel
 def _update_records(
-    settings: PassSettings, entries: Entries, old_dual: float, change: float, state: ThreadState
+    settings: PassSettings,
+    chunk: Chunk,
+    row: int,
+    old_dual: float,
+    change: float,
+    records: SparseRecords,
+    state: ThreadState,
 ) -> None:
     step, integer = np.float32(change * settings.rows.dual_unit), np.int64(change)
-    for entry in range(entries.unspread_count):
-        record = _get_record(state, entries.private[entry])
-        record.offset += record.gain * step
-        state.private.records[entries.private[entry]].change += integer
-    for entry in range(entries.unspread_count, entries.private_count):
-        record = state.private.records[entries.private[entry]]
+    is_cross_thread = settings.rows.is_cross_thread
+    for entry in _list_entries(chunk, SHARED_ENDS, row):
+        rank = np.int64(chunk.shared[entry])
+        if records.is_wide:
+            record = records.wide[chunk.shared[entry]]
+            record.offset += record.gain * step
+        word = 4 * rank + 1 if records.is_wide else 2 * rank
+        add_element(records.words, word, integer, is_cross_thread)
+    for entry in _list_entries(chunk, PRIVATE_ENDS, row):
+        record = state.private[chunk.private[entry]]
         record.offset += record.gain * step
         record.change += integer
-    for entry in range(entries.shared_count):
-        number = np.int64(entries.shared[entry])
-        record = state.shared.records[entries.shared[entry]]
-        record.offset += record.gain * step
-        add_element(state.shared.words, 4 * number + 1, integer, settings.rows.is_cross_thread)
-    for entry in range(entries.valued_count):
-        value, slot = entries.values[entry], np.int64(entries.slots[entry])
-        record = _get_record(state, entries.valued[entry])
+    for entry in _list_entries(chunk, VALUED_ENDS, row):
+        number, value = chunk.valued[entry], chunk.values[entry]
+        index, is_slot = np.int64(number % SHARED), number >= SHARED
+        record = _select_records(records, state, number)[np.uint64(index)]
         record.offset += np.float32(record.gain * (step * value))
-        sums = state.private.valued_sums if slot < PRIVATE_COUNT else state.shared.valued_sums
-        is_cross_thread = settings.rows.is_cross_thread and slot >= PRIVATE_COUNT
+        sums = records.slot_sums if is_slot else state.private_sums
         old = split_product(old_dual, value, settings.scales)
         new = split_product(old_dual + change, value, settings.scales)
-        add_element(sums, 2 * slot, new[0] - old[0], is_cross_thread)
+        add_element(sums, 2 * index, new[0] - old[0], is_cross_thread and is_slot)
         if settings.scales.fraction_scale:
-            add_element(sums, 2 * slot + 1, new[1] - old[1], is_cross_thread)
+            add_element(sums, 2 * index + 1, new[1] - old[1], is_cross_thread and is_slot)
 
 
 @compile_kernel(_nrt=False)
@@ -345,6 +434,6 @@ def _measure_steps(settings: PassSettings, size: int, batch: Floats, measures: F
         curvature *= weight / settings.curvature_factor
         batch[_MEASURES + index] = curvature * step * step
         batch[_MEASURES + BATCH_SIZE + index] = curvature * compute_dual_slack(loss, dual, label)
-        batch[_MEASURES + 2 * BATCH_SIZE + index] = weight * residual
+        batch[_MEASURES + 2 * BATCH_SIZE + index] = weight * residual if weight > 0 else 0.0
     for index in range(MEASURE_COUNT):
         measures[index] += sum_elements(batch, _MEASURES + index * BATCH_SIZE, size)

@@ -1,32 +1,46 @@
 """The order in which a worker's threads visit its rows, and how a pass meets its time limit."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import closing
+from typing import NamedTuple
 
 import numpy as np
 
+from dualgap.rows.packed.layout import TILE_ROW_COUNT
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import SUM_COUNT
-from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Records, allocate_aligned
+from dualgap.solver.kernels.arrays import Floats, Indices, Integers, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
+from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.kernels.vectors import LANE_COUNT
-from dualgap.solver.local.batches import RUN_SHIFT
+from dualgap.solver.local.batches import BATCH_SIZE, create_batch
+from dualgap.solver.local.block_table import (
+    TILE_MASK,
+    TILE_SHIFT,
+    BlockSelection,
+    BlockTable,
+    PackedBlock,
+    list_tiles,
+)
+from dualgap.solver.local.chunks import CHUNK_TILE_COUNT, Chunk, Visits, check_chunk, create_chunk
 from dualgap.solver.local.coordinate_pass import (
     MEASURE_COUNT,
-    RECORD_TYPE,
+    Call,
     DenseModel,
     PassSettings,
     Progress,
-    SparseState,
     ThreadState,
-    visit_runs,
+    visit_tiles,
 )
-from dualgap.solver.local.matrix import MAX_RUN_LENGTH, PRIVATE_COUNT, LocalMatrix, RowTable
+from dualgap.solver.local.records import RECORD_TYPE, SparseRecords
+from dualgap.solver.local.windows import list_windows
 
 # Returns the fraction of the time for a pass that has elapsed. At 1 or more, the pass ends.
 Clock = Callable[[], float]
 
-# Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
-# of a block are correlated, and the local model would follow one block at a time.
-_MIN_RUN_COUNT = 8192
+# The rows of a tile are correlated, and with few tiles the local model would follow one at a time.
+# A worker with fewer rows than the first therefore shuffles the rows of this many random tiles.
+_MIN_UNSHUFFLED_ROW_COUNT, _SHUFFLED_TILE_COUNT = 2**18, 32
 # A kernel call processes at least this many rows, which repays the call, and at most this many.
 MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 512, 65_536, 32
 # A worker whose rows lag its clock ends earlier, because it also sends its update more slowly.
@@ -34,8 +48,12 @@ _LAG_FACTOR = 1.5
 _MAX_REVISIT_COUNT = 16
 
 
-def choose_run_length(row_count: int) -> int:
-    return min(MAX_RUN_LENGTH, max(1, row_count // _MIN_RUN_COUNT))
+class PassRows(NamedTuple):
+    """blocks and table have an element for each item of selection."""
+
+    selection: Sequence[BlockSelection]
+    blocks: Sequence[PackedBlock]
+    table: BlockTable
 
 
 def choose_call_size(row_count: int, thread_count: int) -> int:
@@ -43,128 +61,147 @@ def choose_call_size(row_count: int, thread_count: int) -> int:
     return min(_MAX_CALL_ROWS, max(MIN_CALL_ROWS, rows))
 
 
-def list_runs(first_rows: Integers, run_length: int) -> Integers:
-    """Return the runs of all blocks, in order."""
-    counts = -(-np.diff(first_rows) // run_length)
-    starts = (np.arange(len(counts)) << RUN_SHIFT) - run_length * (np.cumsum(counts) - counts)
-    runs: Integers = np.repeat(starts, counts) + run_length * np.arange(counts.sum())
-    return runs
-
-
-def convert_to_runs(table: RowTable, positions: Integers) -> Integers:
-    """Return a run of one row for each position in the duals."""
-    blocks = table.first_rows.searchsorted(positions, "right") - 1
-    runs: Integers = blocks << RUN_SHIFT | positions - table.first_rows[blocks]
-    return runs
-
-
-def create_sparse_state(records: Records, slot_count: int) -> SparseState:
-    words = records.view(np.int64).reshape(-1, 4)
-    return SparseState(records, words, np.zeros((slot_count, DUAL_LIMB_COUNT), np.int64))
-
-
 class PassRunner:
-    """The passes of one step. They change duals and shared."""
+    """The passes of one step. They change duals and records."""
 
     def __init__(
         self,
-        matrix: LocalMatrix,
+        threads: Threads,
         thread_count: int,
         settings: PassSettings,
-        table: RowTable,
+        rows: PassRows,
         duals: Integers,
         model: DenseModel,
-        shared: SparseState,
+        records: SparseRecords,
+        generator: np.random.Generator,
     ) -> None:
-        self._threads, self._settings, self._table = matrix.threads, settings, table
-        self._duals, self._shared = duals, shared
+        self._threads, self._settings, self._rows = threads, settings, rows
+        self._duals, self._records, self._generator = duals, records, generator
         padding = 0, -len(model.slopes) % LANE_COUNT
         self._model = model._replace(
             transform=np.pad(model.transform.T, [(0, 0), padding]).copy(),
             slopes=np.pad(model.slopes, padding),
             gain=thread_count * model.gain,
         )
-        is_spread = matrix.find_spread_features(thread_count)
-        self._states = self._threads.map_items(
-            lambda _: self._create_state(is_spread, thread_count), range(thread_count)
+        self._is_shuffled = len(duals) < _MIN_UNSHUFFLED_ROW_COUNT
+        self._tiles = list_tiles(rows.table.first_rows)
+        self._states = threads.map_items(
+            lambda _: (self._create_state(thread_count), self._create_chunks()), range(thread_count)
         )
         self._private_progress = [0.0] * thread_count
         self.progress = 0.0
 
-    def visit_rows(self, runs: Integers, run_length: int, clock: Clock) -> tuple[int, int]:
-        """Visit runs until all are done or the time is up. Return the numbers of runs and rows."""
-        is_first_visit, thread_count = self.progress == 0, len(self._states)
-        call_size = choose_call_size(len(runs) * run_length, thread_count) // run_length
-        settings = self._settings._replace(run_length=run_length)
-
-        def list_calls() -> Iterator[tuple[Integers, float, float]]:
-            for start in range(0, len(runs), call_size):
-                fraction, before = min(1.0, (start + call_size) / len(runs)), self.progress
-                elapsed = clock()
-                if is_first_visit:
-                    elapsed += _LAG_FACTOR * max(0.0, elapsed - fraction)
-                    self.progress = fraction
-                yield runs[start : start + call_size], before, self.progress - before
-                if elapsed >= 1:
-                    return
-
-        def visit_part(thread: int, call: tuple[Integers, float, float]) -> int:
-            part, before, increase = call
-            progress = Progress(
-                before, increase, self._private_progress[thread], thread_count * increase
-            )
-            self._private_progress[thread] += progress.private_increase
-            states = self._duals, self._model, self._states[thread]
-            return visit_runs(settings, self._table, part, progress, is_first_visit, *states)
-
-        for state in self._states:
+    def visit_rows(self, clock: Clock) -> int:
+        """Visit all rows, or as many as the time allows. Return their number."""
+        for state, _ in self._states:
             state.measures[1:] = 0  # Only row_movement sums over all passes.
-        row_counts = self._threads.deal_items(visit_part, list_calls(), thread_count)
-        return min(len(runs), len(row_counts) * call_size), sum(row_counts)
+        return self._run_pass(Visits(self._tiles), len(self._duals), clock)
 
-    def revisit_rows(
-        self, is_changed: Flags, fraction: float, generator: np.random.Generator, clock: Clock
-    ) -> None:
+    def revisit_rows(self, old_duals: Integers, fraction: float, clock: Clock) -> None:
         """Most duals of hinge loss stay at a limit, so solving for the others costs little."""
-        measures = [state.measures.copy() for state in self._states]
-        runs = convert_to_runs(self._table, np.flatnonzero(is_changed))
-        for _ in range(
-            min(_MAX_REVISIT_COUNT, int(fraction * len(is_changed) / max(1, len(runs))))
-        ):
-            self.visit_rows(generator.permutation(runs), 1, clock)
-        for state, values in zip(self._states, measures, strict=True):
+        measures = [state.measures.copy() for state, _ in self._states]
+        first_rows, masks = self._rows.table.first_rows, np.zeros(len(self._tiles), np.uint32)
+        row_count = _mark_changed_rows(first_rows, self._tiles, old_duals, self._duals, masks)
+        visits = Visits(self._tiles[masks != 0], masks[masks != 0])
+        count = int(fraction * len(old_duals) / row_count) if row_count else 0
+        for _ in range(min(_MAX_REVISIT_COUNT, count)):
+            self._run_pass(visits, row_count, clock)
+        for (state, _), values in zip(self._states, measures, strict=True):
             state.measures[:] = values
 
-    def change_duals(self, runs: Integers, changes: Floats) -> None:
-        """After the pass of a REPAIR step, add changes to the duals of runs of one row."""
-        settings, progress = self._settings._replace(run_length=1), Progress(1.0, 0.0, 1.0, 0.0)
-        states = self._duals, self._model._replace(dual_changes=changes), self._states[0]
-        visit_runs(settings, self._table, runs, progress, False, *states)
+    def change_duals(self, visits: Visits, changes: Floats) -> None:
+        """After the pass of a REPAIR step, add changes to the duals of the rows of visits."""
+        call = Call(visits, Progress(1.0, 0.0, 1.0, 0.0))
+        self._run_call(0, call, self._model._replace(dual_changes=changes))
 
     def merge_threads(self) -> ThreadState:
-        """Add the changes of the private features to shared, and return the other sums."""
-        total, (_, words, valued_sums) = self._states[0], self._shared
-        for state in self._states:
-            words[:PRIVATE_COUNT, 1] += state.private.words[:, 1]
-            valued_sums[:PRIVATE_COUNT] += state.private.valued_sums
-        for state in self._states[1:]:
+        """Add the changes of the threads' private records to records, and return the other sums."""
+        (total, *others), records = [state for state, _ in self._states], self._records
+        for state in total, *others:
+            records.private["change"][1:] += state.private["change"][1:]
+            records.private_sums[1:] += state.private_sums[1:]
+        for state in others:
             for name in ("dense_sums", "row_sums", "measures"):
                 getattr(total, name)[:] += getattr(state, name)
         return total
 
-    def _create_state(self, is_spread: Flags, thread_count: int) -> ThreadState:
-        count, dense_count = len(self._shared.records[:PRIVATE_COUNT]), len(self._model.weights)
-        records = allocate_aligned((count,), RECORD_TYPE)
-        records.view(np.int64)[:] = self._shared.words[:count].ravel()
-        records["gain"] *= thread_count
+    def _run_pass(self, visits: Visits, row_count: int, clock: Clock) -> int:
+        is_first_visit, thread_count = self.progress == 0, len(self._states)
+
+        def list_calls() -> Iterator[Call]:
+            tile_count = 0
+            for part in parts:
+                tile_count += len(part.tiles)
+                fraction, before, elapsed = tile_count / len(visits.tiles), self.progress, clock()
+                if is_first_visit:
+                    elapsed += _LAG_FACTOR * max(0.0, elapsed - fraction)
+                    self.progress = fraction
+                seed = int(self._generator.integers(1, 2**62)) if self._is_shuffled else 0
+                progress = Progress(before, self.progress - before, 0.0, 0.0)
+                yield Call(part, progress, is_first_visit, seed)
+                if elapsed >= 1:
+                    return
+
+        def visit_part(thread: int, call: Call) -> int:
+            increase = thread_count * call.progress.shared_increase
+            progress = Progress(*call.progress[:2], self._private_progress[thread], increase)
+            self._private_progress[thread] += increase
+            return self._run_call(thread, call._replace(progress=progress), self._model)
+
+        call_size = choose_call_size(row_count, thread_count) * len(visits.tiles) / row_count
+        with closing(self._shuffle_visits(visits, max(1, int(call_size)))) as parts:
+            return sum(self._threads.deal_items(visit_part, list_calls(), thread_count))
+
+    def _shuffle_visits(self, visits: Visits, call_size: int) -> Generator[Visits, None, None]:
+        with closing(list_windows(self._rows.blocks, visits.tiles, self._generator)) as windows:
+            for window in windows:
+                tiles, masks = self._generator.permutation(window), visits.masks
+                masks = masks[visits.tiles.searchsorted(tiles)] if len(masks) else masks
+                for start in range(0, len(tiles), call_size):
+                    yield Visits(tiles[start : start + call_size], masks[start : start + call_size])
+
+    def _run_call(self, thread: int, call: Call, model: DenseModel) -> int:
+        (state, chunks), table = self._states[thread], self._rows.table
+        row_count = visit_tiles(
+            self._settings, table, call, self._duals, model, self._records, state, chunks
+        )
+        check_chunk(chunks[0], self._rows.selection)
+        return row_count
+
+    def _create_chunks(self) -> tuple[Chunk, Chunk]:
+        tile_count = _SHUFFLED_TILE_COUNT if self._is_shuffled else CHUNK_TILE_COUNT
+        chunk = create_chunk(self._rows.table, tile_count)
+        return chunk, create_chunk(self._rows.table, tile_count) if self._is_shuffled else chunk
+
+    def _create_state(self, thread_count: int) -> ThreadState:
+        dense_count, shape = len(self._model.weights), self._model.slopes.shape
         # Aligned arrays do not share a cache line with those of another thread.
         floats, integers = np.dtype(np.float64), np.dtype(np.int64)
+        private = allocate_aligned(self._records.private.shape, RECORD_TYPE)
+        private.view(np.int64)[:] = self._records.private.view(np.int64)
+        private["gain"] *= thread_count
         return ThreadState(
-            self._shared,
-            create_sparse_state(records, len(self._shared.valued_sums[:PRIVATE_COUNT])),
-            is_spread,
-            allocate_aligned(self._model.slopes.shape, floats),
+            private,
+            allocate_aligned((len(private), DUAL_LIMB_COUNT), integers),
+            allocate_aligned(shape, floats),
             allocate_aligned((DUAL_LIMB_COUNT, dense_count), integers),
             allocate_aligned((SUM_COUNT,), floats),
             allocate_aligned((MEASURE_COUNT,), floats),
+            *create_batch(dense_count),
+            allocate_aligned((BATCH_SIZE, *shape), floats),
         )
+
+
+@compile_kernel()
+def _mark_changed_rows(
+    first_rows: Integers, tiles: Integers, old: Integers, new: Integers, masks: Indices
+) -> int:
+    """Set the bit of each row whose dual differs, and return their number."""
+    count = 0
+    for index, tile in enumerate(tiles):
+        start = first_rows[tile >> TILE_SHIFT] + TILE_ROW_COUNT * (tile & TILE_MASK)
+        for row in range(min(TILE_ROW_COUNT, first_rows[(tile >> TILE_SHIFT) + 1] - start)):
+            is_changed = old[start + row] != new[start + row]
+            masks[index] |= is_changed << row
+            count += is_changed
+    return count
