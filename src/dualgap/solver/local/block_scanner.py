@@ -1,27 +1,32 @@
-"""Runs the kernels of scans.py over whole blocks, on all threads, until a time limit."""
+"""Runs the scans of scans.py over whole blocks, on all threads, until a time limit."""
 
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor
-from dualgap.solver.kernels.arrays import Floats, Integers
-from dualgap.solver.kernels.fixed_point import VALUED_LIMB_COUNT
-from dualgap.solver.local.batches import RUN_SHIFT, RowSettings
-from dualgap.solver.local.matrix import PRIVATE_COUNT, BlockSelection, LocalMatrix
-from dualgap.solver.local.pass_runner import Clock, choose_call_size, list_runs
+from dualgap.solver.kernels.arrays import Floats, Integers, Singles, allocate_aligned
+from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
+from dualgap.solver.local.batches import RowSettings, create_batch
+from dualgap.solver.local.block_table import TILE_SHIFT, BlockSelection, list_tiles
+from dualgap.solver.local.chunks import Chunk, Visits, check_chunk, create_chunk
+from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
+from dualgap.solver.local.pass_runner import Clock, choose_call_size
 from dualgap.solver.local.scans import (
-    RUN_LENGTH,
+    EVALUATION,
+    MAX_WEIGHT,
+    MIN_WEIGHT,
+    NO_TERMS,
+    SLACK_FACTOR,
+    SQUARE_SUMS,
+    STATISTICS,
+    Limbs,
     Scan,
-    SparseSums,
     StatisticsSettings,
-    add_slack_factor,
-    add_square_sums,
-    add_statistics,
-    evaluate_rows,
+    ThreadSums,
+    scan_tiles,
 )
 from dualgap.solver.method.losses import SQUARED
 from dualgap.solver.parameters import DualRepair
@@ -31,8 +36,7 @@ from dualgap.solver.problem import Problem
 _MIN_GROUP_ROWS = 4096
 # A scan that lags its clock by this much will not finish in time, so others take over at once.
 _MAX_LAG = 0.2
-NO_WEIGHTS = np.zeros((0, 1))
-Result = TypeVar("Result")
+NO_WEIGHTS = ScanWeights()
 
 
 def never_expire() -> float:
@@ -40,12 +44,36 @@ def never_expire() -> float:
 
 
 class Statistics(NamedTuple):
-    """The sums of add_statistics that have a fixed size."""
+    """The sums of add_statistics, except for the shared limbs. terms is that of ThreadSums."""
 
     dense_sums: Integers
     factor: Floats
     row_sums: Floats
     constant_loss_sum: float
+    private_limbs: Limbs
+    terms: Floats
+
+
+def create_limbs(binary_count: int, valued_count: int) -> Limbs:
+    integers = np.dtype(np.int64)
+    binary = allocate_aligned((binary_count, BINARY_LIMB_COUNT), integers)
+    return Limbs(binary, allocate_aligned((valued_count, VALUED_LIMB_COUNT), integers))
+
+
+def create_shared_limbs(space: FeatureSpace) -> Limbs:
+    space.update_numberings()
+    return create_limbs(*(item.feature_count + 1 for item in space.numberings))
+
+
+def add_private_limbs(space: FeatureSpace, private: Limbs, shared: Limbs) -> None:
+    shared.binary[space.private_ranks] += private.binary
+    shared.valued[space.private_slots] += private.valued
+
+
+def merge_terms(parts: Sequence[Floats]) -> Floats:
+    terms = np.array([NO_TERMS, *parts])
+    minima, maxima = terms[:, MIN_WEIGHT:MAX_WEIGHT].min(axis=0), terms[:, MAX_WEIGHT:].max(axis=0)
+    return np.concatenate([terms[:, :MIN_WEIGHT].sum(axis=0), minima, maxima])
 
 
 class BlockScanner:
@@ -53,57 +81,51 @@ class BlockScanner:
 
     def __init__(
         self,
-        matrix: LocalMatrix,
+        space: FeatureSpace,
         selection: Sequence[BlockSelection],
         settings: RowSettings,
         dense_weights: Floats,
-        sparse_weights: Floats = NO_WEIGHTS,
+        weights: ScanWeights = NO_WEIGHTS,
     ) -> None:
-        self.table = table = matrix.create_table(selection)
-        self._matrix, self._selection = matrix, selection
-        call_size = choose_call_size(int(table.first_rows[-1]), matrix.threads.count)
+        self.table = table = space.create_table(selection)
+        self._space, self._selection = space, selection
+        call_size = choose_call_size(int(table.first_rows[-1]), space.threads.count)
         # A group has blocks that are all retired or all current.
         groups = table.first_rows[:-1] // max(_MIN_GROUP_ROWS, call_size)
-        keys = 2 * groups + [item.is_retired for item in selection]
+        keys = 2 * groups + np.array([item.is_retired for item in selection], np.int64)
         self._starts = [*np.flatnonzero(np.diff(keys, prepend=-1)).tolist(), len(selection)]
-        self._thread_count = max(1, min(matrix.threads.count, len(self._starts) - 1))
+        self._thread_count = max(1, min(space.threads.count, len(self._starts) - 1))
         settings = settings._replace(is_cross_thread=self._thread_count > 1)
-        runs = list_runs(table.first_rows, RUN_LENGTH)
-        self._scan = Scan(settings, table, runs, 1.0, dense_weights, sparse_weights)
+        self._scan = Scan(EVALUATION, settings, table, *space.numberings, dense_weights, weights)
 
     def evaluate_rows(
         self, repair: DualRepair, duals: Integers, clock: Clock
     ) -> tuple[int, Floats]:
-        count, sums = self._scan_blocks(lambda _, scan: evaluate_rows(scan, repair, duals), clock)
-        return count, sum(sums, np.zeros(SUM_COUNT))
+        count, row_sums, _ = self._scan_blocks(
+            self._scan._replace(duals=duals, repair=repair), clock
+        )
+        return count, row_sums[:SUM_COUNT]
 
     def compute_slack_factor(self, duals: Integers) -> Floats:
-        return self._compute_factor(lambda scan, factor: add_slack_factor(scan, duals, factor))
+        """Return the triangular factor of the rows sqrt(weight_i * slack_i) * x_i of dense values."""
+        return self._compute_factor(self._scan._replace(duals=duals))
 
     def compute_gram_factor(self) -> Floats:
         """Return the factor that add_statistics gives. With squared loss, every slack is 1."""
-        settings, no_duals = self._scan.settings._replace(loss=SQUARED), np.empty(0, np.int64)
-        return self._compute_factor(
-            lambda scan, factor: add_slack_factor(
-                scan._replace(settings=settings), no_duals, factor
-            )
-        )
+        settings = self._scan.settings._replace(loss=SQUARED)
+        return self._compute_factor(self._scan._replace(settings=settings))
 
-    def _compute_factor(self, add_rows: Callable[[Scan, Floats], None]) -> Floats:
-        size = len(self._scan.dense_weights)
-        factors = np.zeros((self._thread_count, size, size))
-        self._scan_blocks(lambda thread, scan: add_rows(scan, factors[thread]))
-        return compute_factor(*factors)
+    def _compute_factor(self, scan: Scan) -> Floats:
+        _, _, parts = self._scan_blocks(scan._replace(kind=SLACK_FACTOR, weights=NO_WEIGHTS))
+        return compute_factor(*(part.factor for part in parts))
 
-    def add_square_sums(self, square_sums: Floats) -> float:
-        """Add S_kj by number, and return the sum of the weights."""
-        sums = square_sums[: self._matrix.numbering.count]
-        private = self._create_private_sums(sums)
-        _, weights = self._scan_blocks(
-            lambda thread, scan: add_square_sums(scan, private[thread], sums)
-        )
-        sums[:PRIVATE_COUNT] += private.sum(axis=0)
-        return sum(weights)
+    def add_square_sums(self, shared: Singles, slots: Floats, private: Floats) -> Floats:
+        """Add weight_i * x_ij^2 of current rows, subtract that of retired ones, and return terms."""
+        scan = self._scan._replace(kind=SQUARE_SUMS, squares=shared, slot_squares=slots)
+        table = self.table._replace(has_dense_values=False)
+        _, _, parts = self._scan_blocks(scan._replace(table=table))
+        private += sum(part.squares for part in parts)
+        return merge_terms([part.terms for part in parts])
 
     def add_statistics(
         self,
@@ -111,52 +133,71 @@ class BlockScanner:
         dual_factor: float,
         quantum: int,
         duals: Integers,
-        sums: SparseSums,
+        limbs: Limbs,
         clock: Clock,
+        repair: DualRepair | None = None,
     ) -> tuple[int, Statistics]:
-        """Change duals as scans.add_statistics does, and add the sparse columns to sums."""
-        scales, size, shift = problem.scales, problem.dense_count, problem.starting_margin_shift
-        dense_scales = np.array(scales.dense).reshape(-1, 2)
+        """Make duals feasible, and add the entries that are not private to limbs."""
         settings = StatisticsSettings(
             dual_factor,
             float(quantum),
-            shift,
-            scales.sparse,
-            scales.squares,
-            dense_scales,
+            problem.starting_margin_shift,
+            problem.scales.sparse,
+            problem.scales.squares,
+            np.array(problem.scales.dense).reshape(-1, 2),
             problem.is_warm,
             problem.constant_margin,
         )
-        binary, valued = map(self._create_private_sums, sums)
-        dense_sums = [np.zeros((VALUED_LIMB_COUNT, size), np.int64) for _ in binary]
-        factors = [np.zeros((size, size)) for _ in binary]
-
-        def add_rows(thread: int, scan: Scan) -> Floats:
-            private, dense = SparseSums(binary[thread], valued[thread]), dense_sums[thread]
-            return add_statistics(scan, settings, duals, private, sums, dense, factors[thread])
-
-        block_count, row_sums = self._scan_blocks(add_rows, clock)
-        sums.binary[:PRIVATE_COUNT] += binary.sum(axis=0)
-        sums.valued[:PRIVATE_COUNT] += valued.sum(axis=0)
-        total, factor = sum(row_sums, np.zeros(SUM_COUNT + 1)), compute_factor(*factors)
-        return block_count, Statistics(
-            np.sum(dense_sums, axis=0), factor, total[:SUM_COUNT], float(total[SUM_COUNT])
+        scan = self._scan._replace(kind=STATISTICS, duals=duals, statistics=settings, limbs=limbs)
+        count, sums, parts = self._scan_blocks(scan._replace(repair=repair or scan.repair), clock)
+        for part in parts[1:]:
+            for total, addend in zip(parts[0].limbs, part.limbs, strict=True):
+                total += addend
+        return count, Statistics(
+            np.sum([part.dense_sums for part in parts], axis=0),
+            compute_factor(*(part.factor for part in parts)),
+            sums[:SUM_COUNT],
+            float(sums[SUM_COUNT]),
+            parts[0].limbs,
+            merge_terms([part.terms for part in parts]),
         )
 
-    def _create_private_sums(self, sums: NDArray[Any]) -> NDArray[Any]:
-        return np.zeros((self._thread_count, *sums[:PRIVATE_COUNT].shape), sums.dtype)
+    def _create_sums(self, scan: Scan) -> ThreadSums:
+        size, count = len(scan.dense_weights), len(self._space.private_features)
+        terms = allocate_aligned((len(NO_TERMS),), np.dtype(np.float64))
+        terms[:] = NO_TERMS
+        return ThreadSums(
+            np.zeros(0),
+            terms,
+            allocate_aligned((size, size), np.dtype(np.float64)),
+            allocate_aligned((VALUED_LIMB_COUNT, size), np.dtype(np.int64)),
+            create_limbs(*[count * (scan.kind == STATISTICS)] * 2),
+            np.zeros((2, count * (scan.kind == SQUARE_SUMS))),
+        )
 
     def _scan_blocks(
-        self, function: Callable[[int, Scan], Result], clock: Clock = never_expire
-    ) -> tuple[int, list[Result]]:
-        def list_scans() -> Iterator[Scan]:
-            offsets = self._scan.runs.searchsorted(np.array(self._starts) << RUN_SHIFT).tolist()
+        self, scan: Scan, clock: Clock = never_expire
+    ) -> tuple[int, Floats, list[ThreadSums]]:
+        """Return the number of completed blocks, their row sums, and each thread's other sums."""
+
+        def list_groups() -> Iterator[tuple[Visits, float]]:
+            tiles = list_tiles(self.table.first_rows)
+            offsets = tiles.searchsorted(np.array(self._starts) << TILE_SHIFT).tolist()
             for group, start in enumerate(self._starts[:-1]):
                 if group and clock() >= min(1, group / (len(self._starts) - 1) + _MAX_LAG):
                     return
-                runs = self._scan.runs[offsets[group] : offsets[group + 1]]
                 sign = -1.0 if self._selection[start].is_retired else 1.0
-                yield self._scan._replace(runs=runs, sign=sign)
+                yield Visits(tiles[offsets[group] : offsets[group + 1]]), sign
 
-        results = self._matrix.threads.deal_items(function, list_scans(), self._thread_count)
-        return self._starts[len(results)], results
+        def scan_group(thread: int, group: tuple[Visits, float]) -> Floats:
+            if thread not in buffers:
+                buffers[thread] = create_chunk(scan.table), *create_batch(len(scan.dense_weights))
+            row_sums = allocate_aligned((SUM_COUNT + 1,), np.dtype(np.float64))
+            scan_tiles(scan, *group, *buffers[thread], parts[thread]._replace(row_sums=row_sums))
+            check_chunk(buffers[thread][0], self._selection)
+            return row_sums
+
+        buffers: dict[int, tuple[Chunk, Floats, Floats]] = {}
+        parts = [self._create_sums(scan) for _ in range(self._thread_count)]
+        sums = self._space.threads.deal_items(scan_group, list_groups(), self._thread_count)
+        return self._starts[len(sums)], sum(sums, np.zeros(SUM_COUNT + 1)), parts

@@ -1,14 +1,17 @@
-"""Passes over rows that take no coordinate step: evaluation, statistics and square sums."""
+"""Passes over rows that take no coordinate step: evaluation, statistics and square sums.
 
-from typing import NamedTuple
+They are kinds of one kernel, because every caller of the decoder takes seconds to compile.
+"""
+
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from dualgap.runtime.intrinsics import add_element
-from dualgap.runtime.kernels import compile_kernel
+from dualgap.runtime.intrinsics import add_element, get_array_address, prefetch_to_level_2
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import add_factor_rows
-from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.kernels.arrays import Floats, Integers, Singles
 from dualgap.solver.kernels.fixed_point import (
     BINARY_LIMB_COUNT,
     DUAL_CHANNEL,
@@ -21,7 +24,6 @@ from dualgap.solver.kernels.fixed_point import (
     split_product,
 )
 from dualgap.solver.local.batches import (
-    ADDRESS,
     BASE_MARGIN,
     BATCH_SIZE,
     DUAL,
@@ -29,19 +31,27 @@ from dualgap.solver.local.batches import (
     LABEL,
     LOWER,
     MARGIN,
-    POSITION,
     SCRATCH,
     UPPER,
     WEIGHT,
     RowSettings,
     add_row_sums,
-    list_rows,
     load_batch,
-    prefetch_rows,
-    prefetch_slots,
     sum_dense_products,
 )
-from dualgap.solver.local.matrix import PRIVATE_COUNT, RowTable, read_entries
+from dualgap.solver.local.block_table import SHARED, TARGET_MASK, BlockTable
+from dualgap.solver.local.chunks import (
+    PRIVATE_ENDS,
+    PRIVATE_GROUP_SIZE,
+    ROW_COUNT,
+    SHARED_ENDS,
+    VALUED_ENDS,
+    Chunk,
+    Visits,
+)
+from dualgap.solver.local.decoder import decode_chunk
+from dualgap.solver.local.feature_space import ScanWeights, rank_chunk
+from dualgap.solver.local.numbering import Numbering
 from dualgap.solver.method.losses import (
     SQUARED,
     compute_derivatives,
@@ -52,21 +62,13 @@ from dualgap.solver.parameters import DualRepair
 
 # The dual of a row that no job has seen.
 UNSET_DUAL = -(2**62)
-RUN_LENGTH = 256
+EVALUATION, SLACK_FACTOR, SQUARE_SUMS, STATISTICS = range(4)
+# The elements of ThreadSums.terms. A square is weight_i * x_ij^2 of a valued entry. The sum has
+# the sign of the scan, the minima are of positive terms, and the maxima of subtracted ones.
+SIGNED_WEIGHT_SUM, MIN_WEIGHT, MIN_SQUARE, MAX_WEIGHT, MAX_SQUARE = range(5)
+NO_TERMS = 0.0, np.inf, np.inf, 0.0, 0.0
 # The coefficients of the four channels.
 _COEFFICIENTS = SCRATCH
-
-
-class Scan(NamedTuple):
-    """The rows of runs, and a model. The first column of sparse_weights has the weight of each
-    number. If it is empty, all are 0. sign is -1 to subtract the rows from sums."""
-
-    settings: RowSettings
-    table: RowTable
-    runs: Integers
-    sign: float
-    dense_weights: Floats
-    sparse_weights: Floats
 
 
 class StatisticsSettings(NamedTuple):
@@ -76,80 +78,152 @@ class StatisticsSettings(NamedTuple):
     dense_scales has the ProductScales of each dense column.
     """
 
-    dual_factor: float
-    quantum: float
-    margin_shift: float
-    scales: ProductScales
-    square_scales: ProductScales
-    dense_scales: Floats
-    is_warm: bool
-    constant_margin: float
+    dual_factor: float = 1.0
+    quantum: float = 1.0
+    margin_shift: float = 0.0
+    scales: ProductScales = ProductScales(1.0, 0.0)
+    square_scales: ProductScales = ProductScales(1.0, 0.0)
+    dense_scales: Floats = np.zeros((0, 2))
+    is_warm: bool = False
+    constant_margin: float = 0.0
 
 
-class SparseSums(NamedTuple):
-    """The limbs of fixed_point.py, with a row for each number and for each slot.
+class Limbs(NamedTuple):
+    """The limbs of fixed_point.py, with a row for each rank and slot, or each private number."""
 
-    A row of binary has the layout of a record: the limbs follow the weight.
+    binary: Integers = np.zeros((0, BINARY_LIMB_COUNT), np.int64)
+    valued: Integers = np.zeros((0, VALUED_LIMB_COUNT), np.int64)
+
+
+class Scan(NamedTuple):
+    """What all threads have in common. The row sums are for the duals after repair.
+
+    Threads add to the square sums without atomics: a lost addition only shortens some steps.
     """
 
-    binary: Integers
-    valued: Integers
+    kind: int
+    settings: RowSettings
+    table: BlockTable
+    numbering: Numbering
+    slots: Numbering
+    dense_weights: Floats
+    weights: ScanWeights
+    duals: Integers = np.zeros(0, np.int64)
+    repair: DualRepair = DualRepair(1.0, 0.0, 0.0)
+    statistics: StatisticsSettings = StatisticsSettings()
+    limbs: Limbs = Limbs()
+    squares: Singles = np.zeros(0, np.float32)
+    slot_squares: Floats = np.zeros(0)
+
+
+class ThreadSums(NamedTuple):
+    """row_sums is followed by the loss of the constant model. factor is triangular.
+
+    limbs and squares are those of the private numbers, whose squares are binary and valued.
+    """
+
+    row_sums: Floats
+    terms: Floats
+    factor: Floats
+    dense_sums: Integers
+    limbs: Limbs
+    squares: Floats
+
+
+@compile_kernel()
+def scan_tiles(
+    scan: Scan,
+    visits: Visits,
+    sign: float,
+    chunk: Chunk,
+    batch: Floats,
+    dense: Floats,
+    sums: ThreadSums,
+) -> None:
+    """sign is -1 to subtract the rows from the square sums or the statistics."""
+    settings, next_visit = scan.settings, 0
+    while next_visit < len(visits.tiles):
+        next_visit = decode_chunk(scan.table, visits, next_visit, chunk)
+        row_count = chunk.status[ROW_COUNT]
+        if scan.kind != SLACK_FACTOR:
+            rank_chunk(scan.numbering, scan.slots, chunk)
+        for start in range(0, row_count, BATCH_SIZE):
+            size = min(BATCH_SIZE, row_count - start)
+            load_batch(settings, chunk, start, size, scan.duals, scan.dense_weights, batch, dense)
+            if len(scan.weights.private):
+                _add_margins(scan.weights, chunk, start, size, batch)
+            if scan.kind == EVALUATION:
+                add_row_sums(settings, scan.repair, size, batch, sums.row_sums)
+            elif scan.kind == SLACK_FACTOR:
+                _compute_slacks(settings.loss, size, batch)
+                _add_weighted_rows(batch, SCRATCH, size, dense, sums.factor)
+            else:
+                _measure_terms(chunk, start, size, sign, batch, sums.terms)
+                if scan.kind == SQUARE_SUMS:
+                    _add_squares(scan, chunk, start, size, sign, batch, sums.squares)
+                else:
+                    _add_statistics(scan, chunk, start, size, sign, batch, dense, sums)
+
+
+@compile_inline_kernel
+def get_entries(chunk: Chunk, kind: int, row: int, row_count: int) -> tuple[Any, Any]:
+    """Return the range of the items of row_count rows in a list."""
+    ends = chunk.ends
+    return np.uint64(ends[kind, np.uint64(row)]), np.uint64(ends[kind, np.uint64(row + row_count)])
+
+
+@compile_inline_kernel
+def _prefetch_rows(chunk: Chunk, start: int, size: int, shared: Any, slots: Any) -> None:
+    for entry in range(*get_entries(chunk, SHARED_ENDS, start, size)):
+        prefetch_to_level_2(get_array_address(shared) + shared.strides[0] * chunk.shared[entry])
+    for entry in range(*get_entries(chunk, VALUED_ENDS, start, size)):
+        if (target := chunk.valued[entry]) >= SHARED:
+            prefetch_to_level_2(get_array_address(slots) + slots.strides[0] * (target - SHARED))
+
+
+@compile_inline_kernel
+def sum_private_weights(chunk: Chunk, row: int, weights: Floats) -> float:
+    numbers, margin = chunk.private, 0.0
+    first, stop = get_entries(chunk, PRIVATE_ENDS, row, 1)
+    for entry in range(first, stop, np.uint64(PRIVATE_GROUP_SIZE)):
+        pair = weights[numbers[entry]] + weights[numbers[entry + np.uint64(1)]]
+        other = weights[numbers[entry + np.uint64(2)]] + weights[numbers[entry + np.uint64(3)]]
+        margin += pair + other
+    return margin
 
 
 @compile_kernel(_nrt=False)
-def _load_margins(
-    scan: Scan, rows: Integers, start: int, size: int, duals: Integers, batch: Floats, dense: Floats
-) -> None:
-    settings, weights = scan.settings, scan.sparse_weights
-    load_batch(settings, scan.table, rows, start, size, duals, scan.dense_weights, batch, dense)
-    for index in range(size if len(weights) else 0):
-        prefetch_rows(rows, start + index, weights, weights, None, False)
-        entries = read_entries(rows[start + index, ADDRESS])
-        margin = other_margin = 0.0
-        for entry in range(entries.private_count):
-            margin += weights[entries.private[entry], 0]
-        for entry in range(entries.shared_count):
-            other_margin += weights[entries.shared[entry], 0]
-        margin += other_margin
-        for entry in range(entries.valued_count):
-            margin += entries.values[entry] * weights[entries.valued[entry], 0]
+def _add_margins(weights: ScanWeights, chunk: Chunk, start: int, size: int, batch: Floats) -> None:
+    singles, doubles, private, slots = weights
+    if len(singles):
+        _prefetch_rows(chunk, start, size, singles, slots)
+    else:
+        _prefetch_rows(chunk, start, size, doubles, slots)
+    for index in range(size):
+        batch[MARGIN + index] += sum_private_weights(chunk, start + index, private)
+    for index in range(size):
+        margin = 0.0
+        for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
+            rank = chunk.shared[entry]
+            margin += np.float64(singles[rank]) if len(singles) else doubles[rank]
+        for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
+            target = chunk.valued[entry]
+            weight = private[target] if target < SHARED else slots[np.uint64(target - SHARED)]
+            margin += chunk.values[entry] * weight
         batch[MARGIN + index] += margin
 
 
-@compile_kernel(inline="always")
-def _start_scan(scan: Scan) -> tuple[Integers, int, Floats, Floats]:
-    return list_rows(scan.table, scan.runs, RUN_LENGTH, len(scan.dense_weights))
-
-
-@compile_kernel()
-def evaluate_rows(scan: Scan, repair: DualRepair, duals: Integers) -> Floats:
-    """Return the row sums."""
-    rows, row_count, batch, dense = _start_scan(scan)
-    row_sums = np.zeros(SUM_COUNT)
-    for start in range(0, row_count, BATCH_SIZE):
-        size = min(BATCH_SIZE, row_count - start)
-        _load_margins(scan, rows, start, size, duals, batch, dense)
-        add_row_sums(scan.settings, repair, size, batch, row_sums)
-    return row_sums
-
-
-@compile_kernel()
-def add_slack_factor(scan: Scan, duals: Integers, factor: Floats) -> None:
-    """Add the rows sqrt(weight_i * slack_i) * x_i of the dense values to the triangular factor."""
-    rows, row_count, batch, dense = _start_scan(scan)
-    for start in range(0, row_count, BATCH_SIZE):
-        size = min(BATCH_SIZE, row_count - start)
-        _load_margins(scan, rows, start, size, duals, batch, dense)
-        for index in range(size):
-            dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
-            slack = compute_dual_slack(scan.settings.loss, dual, batch[LABEL + index])
-            batch[SCRATCH + index] = batch[WEIGHT + index] * slack
-        _add_weighted_rows(batch, SCRATCH, size, dense, factor)
+@compile_kernel(_nrt=False)
+def _compute_slacks(loss: int, size: int, batch: Floats) -> None:
+    for index in range(size):
+        dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
+        slack = compute_dual_slack(loss, dual, batch[LABEL + index])
+        batch[SCRATCH + index] = batch[WEIGHT + index] * slack
 
 
 @compile_kernel()
 def _add_weighted_rows(batch: Floats, field: int, size: int, dense: Floats, factor: Floats) -> None:
-    """field has the weights. This overwrites it and dense."""
+    """Add the dense values times the root of field to factor. This overwrites field and dense."""
     for index in range(size):
         batch[np.uint64(field + index)] = np.sqrt(batch[np.uint64(field + index)])
     for column in range(len(dense)):
@@ -158,69 +232,83 @@ def _add_weighted_rows(batch: Floats, field: int, size: int, dense: Floats, fact
     add_factor_rows(factor, dense, size)
 
 
-@compile_kernel()
-def add_square_sums(scan: Scan, private: Floats, shared: Floats) -> float:
-    """Add weight_i * x_ij^2 for each number, and return the sum of the weights."""
-    rows, row_count, batch, dense = _start_scan(scan)
-    settings, no_duals, weight_sum = scan.settings, np.empty(0, np.int64), 0.0
-    for start in range(0, row_count, BATCH_SIZE):
-        size = min(BATCH_SIZE, row_count - start)
-        _load_margins(scan, rows, start, size, no_duals, batch, dense)
-        for index in range(size):
-            prefetch_rows(rows, start + index, private, shared, None, True)
-            entries = read_entries(rows[start + index, ADDRESS])
-            weight = batch[WEIGHT + index]
-            weight_sum += weight
-            for entry in range(entries.private_count):
-                private[entries.private[entry]] += weight
-            for entry in range(entries.shared_count):
-                add_element(shared, entries.shared[entry], weight, settings.is_cross_thread)
-            for entry in range(entries.valued_count):
-                number, square = entries.valued[entry], weight * entries.values[entry] ** 2
-                if number < PRIVATE_COUNT:
-                    private[number] += square
-                else:
-                    add_element(shared, number, square, settings.is_cross_thread)
-    return weight_sum
-
-
-@compile_kernel()
-def add_statistics(
-    scan: Scan,
-    statistics: StatisticsSettings,
-    duals: Integers,
-    private: SparseSums,
-    shared: SparseSums,
-    dense_sums: Integers,
-    factor: Floats,
-) -> Floats:
-    """Make duals feasible, deriving unset ones from the model, and add the rows to every sum.
-
-    Return the row sums, followed by the loss of the constant model.
-    """
-    rows, row_count, batch, dense = _start_scan(scan)
-    settings, row_sums = scan.settings, np.zeros(SUM_COUNT + 1)
-    for start in range(0, row_count, BATCH_SIZE):
-        size = min(BATCH_SIZE, row_count - start)
-        _load_margins(scan, rows, start, size, duals, batch, dense)
-        _start_duals(scan, statistics, size, batch)
-        for index in range(size):
-            duals[rows[start + index, POSITION]] = np.int64(batch[DUAL + index])
-        _add_sparse_sums(settings, statistics, rows, start, size, batch, private, shared)
-        _add_dense_sums(statistics.dense_scales, size, batch, dense, dense_sums)
-        if scan.sign > 0:
-            add_row_sums(settings, DualRepair(1.0, 0.0, 0.0), size, batch, row_sums)
-            for index in range(size if statistics.is_warm else 0):
-                margin = batch[BASE_MARGIN + index] + statistics.constant_margin
-                loss = compute_loss(settings.loss, margin, batch[LABEL + index])
-                row_sums[SUM_COUNT] += batch[WEIGHT + index] * loss
-            _add_weighted_rows(batch, WEIGHT, size, dense, factor)
-    return row_sums
+@compile_kernel(_nrt=False)
+def _measure_terms(
+    chunk: Chunk, start: int, size: int, sign: float, batch: Floats, terms: Floats
+) -> None:
+    total, min_weight, min_square, max_weight, max_square = NO_TERMS
+    for index in range(size):
+        weight = batch[WEIGHT + index]
+        total, max_weight = total + weight, max(max_weight, weight)
+        min_weight = min(min_weight, weight if weight > 0 else np.inf)
+        for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
+            square = weight * chunk.values[entry] ** 2
+            max_square = max(max_square, square)
+            min_square = min(min_square, square if square > 0 else np.inf)
+    terms[SIGNED_WEIGHT_SUM] += sign * total
+    terms[MIN_WEIGHT] = min(terms[MIN_WEIGHT], min_weight)
+    terms[MIN_SQUARE] = min(terms[MIN_SQUARE], min_square)
+    terms[MAX_WEIGHT] = max(terms[MAX_WEIGHT], -sign * max_weight)
+    terms[MAX_SQUARE] = max(terms[MAX_SQUARE], -sign * max_square)
 
 
 @compile_kernel(_nrt=False)
-def _start_duals(scan: Scan, statistics: StatisticsSettings, size: int, batch: Floats) -> None:
-    settings, sign, quantum = scan.settings, scan.sign, statistics.quantum
+def _add_squares(
+    scan: Scan, chunk: Chunk, start: int, size: int, sign: float, batch: Floats, private: Floats
+) -> None:
+    _prefetch_rows(chunk, start, size, scan.squares, scan.slot_squares)
+    for index in range(size):
+        weight = sign * batch[WEIGHT + index]
+        first, stop = get_entries(chunk, PRIVATE_ENDS, start + index, 1)
+        for entry in range(first, stop, np.uint64(PRIVATE_GROUP_SIZE)):
+            for lane in range(PRIVATE_GROUP_SIZE):
+                private[0, chunk.private[entry + np.uint64(lane)]] += weight
+    for index in range(size):
+        weight = sign * batch[WEIGHT + index]
+        for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
+            scan.squares[chunk.shared[entry]] += np.float32(weight)
+        for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
+            target, square = chunk.valued[entry], weight * chunk.values[entry] ** 2
+            if target < SHARED:
+                private[1, target] += square
+            else:
+                scan.slot_squares[np.uint64(target - SHARED)] += square
+
+
+@compile_kernel(inline="always")
+def _add_statistics(
+    scan: Scan,
+    chunk: Chunk,
+    start: int,
+    size: int,
+    sign: float,
+    batch: Floats,
+    dense: Floats,
+    sums: ThreadSums,
+) -> None:
+    """Make the duals feasible, deriving unset ones from the model, and add the rows to all sums."""
+    settings, statistics = scan.settings, scan.statistics
+    _prefetch_rows(chunk, start, size, scan.limbs.binary, scan.limbs.valued)
+    _start_duals(settings, statistics, sign, size, batch)
+    for index in range(size):
+        scan.duals[np.uint64(chunk.positions[start + index])] = np.int64(batch[DUAL + index])
+    _add_dense_sums(statistics.dense_scales, size, batch, dense, sums.dense_sums)
+    if sign > 0:
+        add_row_sums(settings, scan.repair, size, batch, sums.row_sums)
+        for index in range(size if statistics.is_warm else 0):
+            margin = batch[BASE_MARGIN + index] + statistics.constant_margin
+            loss = compute_loss(settings.loss, margin, batch[LABEL + index])
+            sums.row_sums[SUM_COUNT] += batch[WEIGHT + index] * loss
+        _add_weighted_rows(batch, WEIGHT, size, dense, sums.factor)
+    _add_binary_sums(settings, chunk, start, size, batch, sums.limbs.binary, scan.limbs.binary)
+    _add_valued_sums(scan, chunk, start, size, batch, sums.limbs.valued)
+
+
+@compile_kernel(_nrt=False)
+def _start_duals(
+    settings: RowSettings, statistics: StatisticsSettings, sign: float, size: int, batch: Floats
+) -> None:
+    quantum = statistics.quantum
     for index in range(size):
         lower, upper = batch[LOWER + index], batch[UPPER + index]
         derivative, _ = compute_derivatives(
@@ -239,36 +327,37 @@ def _start_duals(scan: Scan, statistics: StatisticsSettings, size: int, batch: F
 
 
 @compile_kernel(_nrt=False)
-def _add_sparse_sums(
+def _add_binary_sums(
     settings: RowSettings,
-    statistics: StatisticsSettings,
-    rows: Integers,
+    chunk: Chunk,
     start: int,
     size: int,
     batch: Floats,
-    private: SparseSums,
-    shared: SparseSums,
+    private: Integers,
+    shared: Integers,
 ) -> None:
     for index in range(size):
-        upcoming = prefetch_rows(rows, start + index, private.binary, shared.binary, None, True)
-        prefetch_slots(upcoming, private.valued, shared.valued)
-        entries = read_entries(rows[start + index, ADDRESS])
         for channel in range(BINARY_LIMB_COUNT):
             integer = np.int64(batch[_COEFFICIENTS + channel * BATCH_SIZE + index])
             if integer != 0:
-                for entry in range(entries.private_count):
-                    private.binary[entries.private[entry], 1 + channel] += integer
-                for entry in range(entries.shared_count):
-                    limb = (1 + BINARY_LIMB_COUNT) * np.int64(entries.shared[entry]) + 1 + channel
-                    add_element(shared.binary, limb, integer, settings.is_cross_thread)
-        for entry in range(entries.valued_count):
-            slot, value = np.int64(entries.slots[entry]), entries.values[entry]
-            is_private = slot < PRIVATE_COUNT
-            sums = private.valued if is_private else shared.valued
-            is_cross_thread, first_limb = (
-                settings.is_cross_thread and not is_private,
-                VALUED_LIMB_COUNT * slot,
-            )
+                for entry in range(*get_entries(chunk, PRIVATE_ENDS, start + index, 1)):
+                    private[chunk.private[entry], channel] += integer
+                for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
+                    limb = BINARY_LIMB_COUNT * np.int64(chunk.shared[entry]) + channel
+                    add_element(shared, limb, integer, settings.is_cross_thread)
+
+
+@compile_kernel(_nrt=False)
+def _add_valued_sums(
+    scan: Scan, chunk: Chunk, start: int, size: int, batch: Floats, private: Integers
+) -> None:
+    statistics = scan.statistics
+    for index in range(size):
+        for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
+            target, value = chunk.valued[entry], chunk.values[entry]
+            sums = private if target < SHARED else scan.limbs.valued
+            is_cross_thread = scan.settings.is_cross_thread and target >= SHARED
+            first_limb = VALUED_LIMB_COUNT * (target & TARGET_MASK)
             for channel in range(SQUARE_CHANNEL + 1):
                 coefficient = batch[_COEFFICIENTS + channel * BATCH_SIZE + index]
                 if channel == SQUARE_CHANNEL:

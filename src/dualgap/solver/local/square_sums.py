@@ -1,0 +1,180 @@
+"""Each record's sum S_r of weight_i * x_ij^2 over the rows of a pass. It only steers the steps."""
+
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from dualgap.solver.kernels.arrays import Flags, Floats, Integers
+from dualgap.solver.kernels.fixed_point import LOWER_CHANNEL, SQUARE_CHANNEL, UPPER_CHANNEL
+from dualgap.solver.local.batches import RowSettings
+from dualgap.solver.local.block_scanner import BlockScanner, Statistics, merge_terms
+from dualgap.solver.local.block_table import BlockSelection, CorruptBlockError
+from dualgap.solver.local.feature_space import FeatureSpace, Locations
+from dualgap.solver.local.numbering import EMPTY_NUMBERING, move_rows
+from dualgap.solver.local.scans import (
+    MAX_SQUARE,
+    MAX_WEIGHT,
+    MIN_SQUARE,
+    MIN_WEIGHT,
+    SIGNED_WEIGHT_SUM,
+    Limbs,
+)
+from dualgap.solver.problem import Problem
+
+# Subtracting a term leaves a rounding error, which must stay far below the smallest other term.
+# Weights are summed in float32, and the squares of other values in float64.
+_MAX_WEIGHT_RATIO, _MAX_SQUARE_RATIO = 2.0**10, 2.0**30
+_PART_LENGTH = 2**16
+
+
+class RecordSums(NamedTuple):
+    """For some Locations, S_kj of each feature, and S_r of each of its records."""
+
+    features: Floats
+    shared: Floats
+    private: Floats
+    slots: Floats
+
+
+class SquareSums:
+    """The sums of some blocks of space. Only blocks that are added or removed are read."""
+
+    def __init__(self, space: FeatureSpace) -> None:
+        self._space, self._labels = space, (0.0, 1.0)
+        self._clear_sums()
+
+    @property
+    def weight_sum(self) -> float:
+        return max(0.0, float(self._terms[SIGNED_WEIGHT_SUM]))
+
+    def select_blocks(
+        self, selection: Sequence[BlockSelection], labels: tuple[float, float]
+    ) -> None:
+        """labels are the job's class labels, or 0 and 1."""
+        self._update_arrays(labels)
+        if selection != self._last_selection:
+            self._subtract_blocks(self._summed.keys() - set(selection))
+            # Smaller terms can still clear sums from which others were subtracted, but only once.
+            while added := [item for item in selection if item not in self._summed]:
+                self._update_arrays(labels)
+                self._scan_blocks(added)
+            self._last_selection = list(selection)
+
+    def remove_blocks(self, keys: Collection[int]) -> None:
+        """Call this before the space loses the blocks."""
+        try:
+            self._subtract_blocks([item for item in self._summed if item.key in keys])
+        except CorruptBlockError:
+            self._clear_sums()
+
+    def add_statistics(
+        self,
+        problem: Problem,
+        selection: Sequence[BlockSelection],
+        limbs: Limbs,
+        statistics: Statistics,
+    ) -> None:
+        """Take the sums of selection from its statistics, which saves a scan.
+
+        limbs does not include the private limbs yet. Nothing changes if these sums have one of
+        the current blocks already, or lack a retired one.
+        """
+
+        def sum_limits(binary: Integers) -> Floats:
+            return (binary[:, UPPER_CHANNEL] + binary[:, LOWER_CHANNEL]) / limit_scale
+
+        def sum_squares(valued: Integers) -> Floats:
+            high, low = valued[:, 2 * SQUARE_CHANNEL], valued[:, 2 * SQUARE_CHANNEL + 1]
+            return (high + low / max(1.0, fraction_scale)) / value_scale / limit_scale
+
+        def add_part(start: int) -> None:
+            part = slice(start, start + _PART_LENGTH)
+            with np.errstate(over="ignore"):
+                self._shared[part] += sum_limits(limbs.binary[part])
+
+        self._update_arrays(problem.class_labels or (0.0, 1.0))
+        items = [item._replace(is_retired=False) for item in selection]
+        if [item in self._summed for item in items] != [item.is_retired for item in selection]:
+            return
+        limit_scale, (value_scale, fraction_scale) = (
+            problem.scales.limit_scale,
+            problem.scales.squares,
+        )
+        self._space.threads.map_items(add_part, range(0, len(self._shared), _PART_LENGTH))
+        self._slots += sum_squares(limbs.valued)
+        private = statistics.private_limbs
+        self._private += sum_limits(private.binary), sum_squares(private.valued)
+        self._record_blocks(selection, statistics.terms)
+
+    def get_sums(self, locations: Locations, is_spread: Flags) -> RecordSums:
+        """A pass adds the entries of a private feature that is not spread to its other records."""
+        numbers, shared = locations.private_numbers, self._shared.take(locations.ranks)
+        shared, valued = shared.astype(np.float64), np.zeros(len(shared))
+        valued[locations.slot_indices] = self._slots[locations.slots]
+        private = self._private[:, numbers].clip(0)
+        features = shared + valued
+        features[locations.private_indices] += private.sum(axis=0)
+        for sums, addend in zip((shared, valued), private * ~is_spread[numbers], strict=True):
+            sums[locations.private_indices] += addend
+        # A record that has an entry has at least one term, whatever was rounded or lost.
+        min_weight, min_square = np.nan_to_num(self._terms[[MIN_WEIGHT, MIN_SQUARE]], posinf=0.0)
+        min_term = self._terms[[MIN_WEIGHT, MIN_SQUARE]].min() if min_weight else 0.0
+        return RecordSums(
+            np.maximum(features, min_term, out=features),
+            np.maximum(shared, min_weight, out=shared),
+            private.sum(axis=0).clip(min_term),
+            valued[locations.slot_indices].clip(min_square),
+        )
+
+    def _clear_sums(self) -> None:
+        self._numberings, self._reset_count = (EMPTY_NUMBERING,) * 2, self._space.reset_count
+        self._shared, self._slots = np.zeros(1, np.float32), np.zeros(1)
+        self._private, self._terms = np.zeros((2, 1)), merge_terms([])
+        self._summed: dict[BlockSelection, None] = {}
+        self._last_selection: list[BlockSelection] | None = None
+
+    def _update_arrays(self, labels: tuple[float, float]) -> None:
+        space = self._space
+        space.update_numberings()
+        if self._reset_count != space.reset_count or (
+            labels != self._labels and any(len({*item.weight_scales}) > 1 for item in self._summed)
+        ):
+            self._clear_sums()
+        self._labels, (numbering, slots) = labels, self._numberings
+        if numbering is not space.numbering:
+            self._shared = move_rows(self._shared, numbering, space.numbering, space.threads)
+            self._slots = move_rows(self._slots, slots, space.slots, space.threads)
+            added_count = len(space.private_features) - self._private.shape[1]
+            self._private = np.pad(self._private, [(0, 0), (0, added_count)])
+            self._numberings = space.numberings
+
+    def _subtract_blocks(self, items: Collection[BlockSelection]) -> None:
+        """Start again instead, if that reads fewer blocks."""
+        if 2 * len(items) >= len(self._summed) > 0:
+            self._clear_sums()
+        elif items:
+            self._update_arrays(self._labels)
+            retired = (item._replace(is_retired=True) for item in self._summed if item in items)
+            self._scan_blocks(list(retired))
+
+    def _scan_blocks(self, selection: Sequence[BlockSelection]) -> None:
+        if selection:
+            negative, positive = self._labels
+            settings = RowSettings(0, negative, positive - negative, 0.0, 1.0, 1.0, 0, False)
+            scanner = BlockScanner(self._space, selection, settings, np.zeros(0))
+            terms = scanner.add_square_sums(self._shared, self._slots, self._private)
+            self._record_blocks(selection, terms)
+
+    def _record_blocks(self, selection: Sequence[BlockSelection], terms: Floats) -> None:
+        for item in selection:
+            if item.is_retired:
+                del self._summed[item._replace(is_retired=False)]
+            else:
+                self._summed[item] = None
+        self._terms, self._last_selection = merge_terms([self._terms, terms]), None
+        if (
+            self._terms[MAX_WEIGHT] > _MAX_WEIGHT_RATIO * self._terms[MIN_WEIGHT]
+            or self._terms[MAX_SQUARE] > _MAX_SQUARE_RATIO * self._terms[MIN_SQUARE]
+        ):
+            self._clear_sums()
