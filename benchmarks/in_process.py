@@ -1,18 +1,20 @@
 """A job without a cluster, which calls the solver as the nodes do. Tests and benchmarks use it."""
 
+import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.rows.sparse_rows import Rows
+from dualgap.rows.packed.dictionary import create_dictionary
+from dualgap.rows.sparse_rows import Rows, concatenate_rows, slice_rows
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
 from dualgap.solver.feedback import FeedbackStep, create_feedback
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
-from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.local.block_table import BlockSelection, PackedBlock, pack_rows
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.pass_runner import Clock
 from dualgap.solver.local.scans import UNSET_DUAL
@@ -54,6 +56,16 @@ class Round(NamedTuple):
     is_certified: bool
 
 
+def pack_blocks(blocks: Mapping[int, Rows], threads: Threads) -> dict[int, PackedBlock]:
+    """Encode blocks with one dictionary, whose sample is as large as that of an import."""
+    row_count = sum(rows.row_count for rows in blocks.values())
+    fraction = min(2**18, max(1024, row_count // 16)) / row_count
+    parts = [slice_rows(rows, 0, math.ceil(fraction * rows.row_count)) for rows in blocks.values()]
+    dictionary = create_dictionary(concatenate_rows(parts))
+    packed = threads.map_items(lambda rows: pack_rows(rows, dictionary), blocks.values())
+    return dict(zip(blocks, packed, strict=True))
+
+
 class InProcessJob:
     """assignment has the block keys of each worker. With previous, the job is a warm start."""
 
@@ -68,9 +80,8 @@ class InProcessJob:
     ) -> None:
         self.problem, self.blocks, self.best_dual = problem, dict(blocks), 0.0
         self._threads = Threads(thread_count)
-        self.solvers = [
-            WorkerSolver(problem.dense_features, Threads(worker_thread_count)) for _ in assignment
-        ]
+        self.solvers = [WorkerSolver(Threads(worker_thread_count)) for _ in assignment]
+        self.packed_blocks = pack_blocks(blocks, self._threads)
         self._last_results: dict[int, StepResult] = {}
         self._round_count = 0
         self._pending, self._retired = set(blocks), set[int]()
@@ -84,6 +95,7 @@ class InProcessJob:
             self._retired = previous.blocks.keys() - blocks.keys()
             self._pending = set(blocks.keys() ^ previous.blocks.keys())
             self.blocks.update((key, previous.blocks[key]) for key in self._retired)
+            self.packed_blocks.update((key, previous.packed_blocks[key]) for key in self._retired)
         state = create_solver_state(problem)
         if previous:
             dense_weights = select_dense_weights(problem, intercept, features, weights[features])
@@ -98,9 +110,9 @@ class InProcessJob:
     def assign_blocks(self, assignment: Sequence[Sequence[int]]) -> None:
         def load_blocks(worker: int) -> None:
             solver, keys = self.solvers[worker], assignment[worker]
-            solver.remove_blocks(solver.matrix.blocks.keys() - set(keys))
-            solver.matrix.add_blocks(
-                {key: self.blocks[key] for key in keys if key not in solver.matrix.blocks}
+            solver.remove_blocks(solver.blocks.keys() - set(keys))
+            solver.add_blocks(
+                {key: self.packed_blocks[key] for key in keys if key not in solver.blocks}
             )
 
         self.assignment = assignment
