@@ -1,7 +1,6 @@
 """Recomputes a version's sums, model and bounds from stored rows, duals and weights."""
 
 import dataclasses
-import threading
 from collections.abc import Sequence
 
 import msgspec
@@ -19,14 +18,21 @@ from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor, merge_factors
 from dualgap.solver.dense.block import DenseBlock, choose_dense_repair, decode_matrix, decode_vector
 from dualgap.solver.dense.tolerances import MERGED_FACTOR_COUNT, compute_max_tolerances
-from dualgap.solver.kernels.arrays import Floats, Indices, Integers, extend_array
-from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
+from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.kernels.fixed_point import VALUED_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings
-from dualgap.solver.local.block_scanner import BlockScanner, never_expire
-from dualgap.solver.local.matrix import BlockGroup, BlockSelection, LocalMatrix
-from dualgap.solver.local.model import LocalModel
-from dualgap.solver.local.scans import SparseSums
+from dualgap.solver.local.block_scanner import (
+    BlockScanner,
+    add_private_limbs,
+    create_shared_limbs,
+    never_expire,
+)
+from dualgap.solver.local.block_table import BlockSelection, PackedBlock
+from dualgap.solver.local.feature_space import FeatureSpace
+from dualgap.solver.local.model import encode_statistics
+from dualgap.solver.local.numbering import move_rows
+from dualgap.solver.local.scans import Limbs
 from dualgap.solver.parameters import ColumnSummary, ShardStep, StepKind
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import (
@@ -38,8 +44,6 @@ from dualgap.solver.shard.state import (
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import SolverState, choose_dual_repair, summarize_model
 from dualgap.storage.weights import decode_weight_part
-
-_CHUNK_SIZE = 2**16
 
 
 class RowAudit(msgspec.Struct, frozen=True):
@@ -58,9 +62,9 @@ class ShardAudit(msgspec.Struct, frozen=True):
 
 
 class RowAuditor:
-    """Takes any blocks of a job, a few at a time. weights and intercept are the stored model.
+    """Takes any blocks of a job, a batch at a time. weights and intercept are the stored model.
 
-    Numbering new features is serial, so concurrent calls number one batch while they scan another.
+    Each batch moves the sums of all features, so it should be about as large as they are.
     """
 
     def __init__(
@@ -77,63 +81,40 @@ class RowAuditor:
             [intercept] * problem.objective.fit_intercept,
             weights.take(np.array(problem.dense_features, np.int64)),
         )
-        self._matrix = LocalMatrix(problem.dense_features, threads)
-        # Pages that no feature reaches take no memory, and growing the array would copy it.
-        capacity = min(problem.feature_count, 2 * problem.column_count)
-        self._sums = SparseSums(
-            extend_array(np.zeros((0, 1 + BINARY_LIMB_COUNT), np.int64), capacity),
-            np.zeros((0, VALUED_LIMB_COUNT), np.int64),
-        )
+        self._space = FeatureSpace(problem.dense_features, threads)
+        self._limbs = create_shared_limbs(self._space)
         self._row_sums = np.zeros(SUM_COUNT)
         self._dense_sums = np.zeros((VALUED_LIMB_COUNT, problem.dense_count), np.int64)
         self._dense_factor = np.zeros((problem.dense_count, problem.dense_count))
-        self._row_count = self._infeasible_count = self._weight_count = 0
-        self._numbering_lock, self._scan_lock = threading.Lock(), threading.Lock()
+        self._row_count = self._infeasible_count = 0
 
-    def add_groups(
+    def add_blocks(
         self,
-        groups: Sequence[BlockGroup],
+        blocks: Sequence[PackedBlock],
         selection: Sequence[BlockSelection],
         duals: Sequence[Integers],
     ) -> None:
-        """groups has the stored rows of selection, without any weight scale."""
-        with self._numbering_lock:
-            self._matrix.add_groups(groups)
-            features, slot_count = self._matrix.numbering.get_features(), self._matrix.slots.count
-        with self._scan_lock:
-            self._sums = SparseSums(*map(extend_array, self._sums, (len(features), slot_count)))
-            self._scan_blocks(selection, self._copy_weights(features), np.concatenate(duals))
-
-    def _copy_weights(self, features: Indices) -> Floats:
-        """Store the weight of each new number beside its sums."""
-        weights = self._sums.binary.view(np.float64)
-        starts = range(self._weight_count, len(features), _CHUNK_SIZE)
-
-        def copy_chunk(start: int) -> None:
-            chunk = features[start : start + _CHUNK_SIZE]
-            weights[start : start + len(chunk), 0] = self._weights.take(chunk)
-
-        self._matrix.threads.map_items(copy_chunk, starts)
-        self._weight_count = max(self._weight_count, len(features))
-        return weights
-
-    def _scan_blocks(
-        self, selection: Sequence[BlockSelection], sparse_weights: Floats, stored: Integers
-    ) -> None:
-        matrix = self._matrix
-        settings = create_row_settings(self._problem)
-        scanner = BlockScanner(matrix, selection, settings, self._dense_weights, sparse_weights)
-        if len(stored) != scanner.table.first_rows[-1]:
-            raise ValueError(f"got {len(stored)} duals for {scanner.table.first_rows[-1]} rows")
-        self._row_sums += scanner.evaluate_rows(self._repair, stored, never_expire)[1]
-        scanner = BlockScanner(matrix, selection, settings, self._dense_weights)
-        feasible = stored.copy()  # Adding them clips the duals to their limits.
-        _, sums = scanner.add_statistics(self._problem, 1.0, 1, feasible, self._sums, never_expire)
+        """Each argument has an element for each block."""
+        space, problem, numberings = self._space, self._problem, self._space.numberings
+        if (counts := list(map(len, duals))) != [block.row_count for block in blocks]:
+            raise ValueError(f"the {sum(counts)} duals do not match the blocks' row counts")
+        space.add_blocks({item.key: block for item, block in zip(selection, blocks, strict=True)})
+        space.update_numberings(keeps_features=True)
+        threads = [space.threads] * len(numberings)
+        self._limbs = Limbs(*map(move_rows, self._limbs, numberings, space.numberings, threads))
+        settings, weights = create_row_settings(problem), space.look_up_weights(self._weights.take)
+        scanner = BlockScanner(space, selection, settings, self._dense_weights, weights)
+        feasible = np.concatenate(duals)  # Adding them clips the duals to their limits.
+        arguments = feasible, self._limbs, never_expire, self._repair
+        _, sums = scanner.add_statistics(problem, 1.0, 1, *arguments)
+        add_private_limbs(space, sums.private_limbs, self._limbs)
+        self._row_sums += sums.row_sums
         self._dense_sums += sums.dense_sums
         self._dense_factor = compute_factor(self._dense_factor, sums.factor)
-        self._infeasible_count += int(np.count_nonzero(feasible != stored))
-        self._row_count += len(stored)
-        matrix.remove_blocks(item.key for item in selection)
+        for stored, part in zip(duals, np.split(feasible, np.cumsum(counts)), strict=False):
+            self._infeasible_count += int(np.count_nonzero(part != stored))
+        self._row_count += len(feasible)
+        space.remove_blocks(list(space.blocks))
 
     def finish_audit(self) -> tuple[RowAudit, list[bytes]]:
         """Also return an update for the StatisticsSum of each shard."""
@@ -141,8 +122,7 @@ class RowAuditor:
         factor = self._dense_factor.tobytes() if self._problem.solution_norms else b""
         dense = self._dense_sums.tobytes(), factor
         audit = RowAudit(*counts, tuple(self._row_sums.tolist()), *dense)
-        model = LocalModel(self._matrix, self._problem.shard_count)
-        return audit, model.encode_statistics(self._sums)
+        return audit, encode_statistics(self._space, self._limbs, self._problem.shard_count)
 
 
 def create_starting_shard(

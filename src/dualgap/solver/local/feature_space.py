@@ -45,6 +45,7 @@ from dualgap.solver.local.numbering import (
     find_feature_ranks,
     find_rank,
     list_features,
+    map_ranges,
     prefetch_word,
     replace_by_ranks,
 )
@@ -59,6 +60,7 @@ _MAX_SAMPLE_STRIDE, _MIN_SAMPLE_TILE_COUNT = 8, 2**16
 _MAX_REMOVED_FRACTION = 0.25
 # A chunk that Python decodes repays the call, and still fits in the cache.
 LARGE_CHUNK_TILE_COUNT = 256
+StoreWeights = Callable[[Indices | slice, Floats], bool]
 
 
 class Locations(NamedTuple):
@@ -174,25 +176,35 @@ class FeatureSpace:
             ranks, private_indices, order[items], slot_indices, slots[slot_indices]
         )
 
-    def collect_weights(
-        self, get_part: Callable[[int], tuple[Indices, Floats]], part_count: int
-    ) -> ScanWeights:
-        """get_part returns some ranks and their weights. Other weights are 0."""
+    def collect_weights(self, visit_parts: Callable[[StoreWeights], list[bool]]) -> ScanWeights:
+        """visit_parts returns the results of its argument for some ranks and their weights.
 
-        def store_part(index: int) -> bool:
-            ranks, values = get_part(index)
+        Other weights are 0.
+        """
+
+        def store_part(ranks: Indices | slice, values: Floats) -> bool:
             with np.errstate(over="ignore"):
-                stored = values.astype(weights.dtype, copy=False)
-            weights.put(ranks, stored)
+                weights[ranks] = stored = values.astype(weights.dtype, copy=False)
             return stored is values or bool((stored == values).all())
 
         for dtype in (np.float32, np.float64):
             weights = np.zeros(self.numbering.feature_count + 1, dtype)
-            if all(self.threads.map_items(store_part, range(part_count))):
+            if all(visit_parts(store_part)):
                 break
         private, slots = weights[self.private_ranks], np.append(weights[self.slot_ranks], 0.0)
         result = ScanWeights(private=private.astype(np.float64), slots=slots.astype(np.float64))
         return result._replace(**{"singles" if dtype is np.float32 else "doubles": weights})
+
+    def look_up_weights(self, take_weights: Callable[[Indices], Floats]) -> ScanWeights:
+        """take_weights returns the weights of some features."""
+
+        def visit_parts(store_part: StoreWeights) -> list[bool]:
+            def store_range(start: int, features: Indices) -> bool:
+                return store_part(slice(start, start + len(features)), take_weights(features))
+
+            return map_ranges(self.numbering, store_range, self.threads)
+
+        return self.collect_weights(visit_parts)
 
     def _reset_numberings(self) -> None:
         self.numbering = self.slots = EMPTY_NUMBERING

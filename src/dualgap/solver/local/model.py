@@ -119,7 +119,10 @@ class LocalModel:
         self._update_columns(problem, payloads)
         if self._weights is None or self._weights[0] != tuple(payloads):
             self._weights = None
-            self._weights = tuple(payloads), self._space.collect_weights(get_part, len(payloads))
+            map_items, shards = self._space.threads.map_items, range(problem.shard_count)
+            self._weights = tuple(payloads), self._space.collect_weights(
+                lambda store_part: map_items(lambda shard: store_part(*get_part(shard)), shards)
+            )
         return self._weights[1]
 
     def apply_payloads(
