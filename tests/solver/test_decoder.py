@@ -59,7 +59,9 @@ def read_chunks(table, visits, private_features, selection, shuffle_seed=0):
         if shuffle_seed:
             shuffle_chunk(decoded, shuffle_seed, chunk := shuffled)
         count = chunk.status[chunks.ROW_COUNT]
-        for items, ends in zip((chunk.private, chunk.shared, chunk.valued), chunk.ends, strict=True):
+        for items, ends in zip(
+            (chunk.private, chunk.shared, chunk.valued), chunk.ends, strict=True
+        ):
             rows = len(positions) + np.arange(count).repeat(np.diff(ends[: count + 1]))
             numbers = items[: len(rows)].astype(int) + SHARED * (items is chunk.shared)
             values = chunk.values[: len(rows)] if items is chunk.valued else np.ones(len(rows))

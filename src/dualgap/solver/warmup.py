@@ -4,15 +4,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from dualgap.model.objective import Objective
-from dualgap.rows.blocks import decode_block, encode_block
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import summarize_rows
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
-from dualgap.solver.local.fingerprints import compute_decoded_fingerprints
+from dualgap.solver.local.block_table import BlockSelection, Targets, create_table, pack_rows
 from dualgap.solver.local.integer_repair import choose_dual_changes
-from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 from dualgap.solver.local.model import ModelPayloads
+from dualgap.solver.local.pass_runner import PassRows
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
 from dualgap.solver.method.frequent_columns import count_frequent_columns
@@ -28,11 +27,9 @@ def load_kernels() -> None:
     rows = Rows(offsets, indices, offsets, indices + 2, np.full(2, 0.5), np.arange(2.0), np.ones(2))
     summary = replace(summarize_rows(rows), dense_columns=())
     problem = create_problem(Objective("logistic", 0.1, 0.1, True), "anchored", 1e-9, summary, 4, 1)
-    solver, state = WorkerSolver((), Threads()), create_solver_state(problem)
-    rows, selection = decode_block(encode_block(rows)), [BlockSelection(0)]
-    (fingerprint,) = compute_decoded_fingerprints(rows, [2])
-    solver.add_groups([BlockGroup(rows, {0: 2}, {0: fingerprint})], selection, None)
-    solver.verify_state(problem, selection)
+    solver, state = WorkerSolver(Threads()), create_solver_state(problem)
+    block, selection = pack_rows(rows), [BlockSelection(0)]
+    solver.add_blocks({0: block})
     shard = create_shard_state(problem, 0, np.zeros(0, np.int64), np.zeros(0))
     duals = np.full(2, UNSET_DUAL)
     for _ in range(2):
@@ -45,7 +42,8 @@ def load_kernels() -> None:
         else:
             solver.evaluate_blocks(step, never_expire)
             shifts = bytes(4 * count_frequent_columns(problem))
-            step = step._replace(parameters=replace(parameters, drift_shifts=shifts))
+            passes = replace(parameters.passes, revisit_fraction=1.0)
+            step = step._replace(parameters=replace(parameters, drift_shifts=shifts, passes=passes))
             solver.prepare_step(step, None)
             result = solver.encode_updates(solver.solve_step(step, None, 0, never_expire))
         total = shard.create_update_sum()
@@ -55,6 +53,7 @@ def load_kernels() -> None:
         decision = decide_step(problem, state, parameters, [result.report], [reduction], True)
         shard = shard.apply_step(sums, parameters.proximal, decision.step)
         state = complete_step(problem, decision, [shard.summary])
-    repair, table = IntegerRepair(0, (0,), (0.0,)), solver.matrix.create_table(selection)
-    choose_dual_changes(problem, repair, table, duals, np.random.default_rng(0))
+    pass_rows = PassRows(selection, [block], create_table([block], selection, Targets(())))
+    repair, generator = IntegerRepair(0, (0,), (0.0,)), np.random.default_rng(0)
+    choose_dual_changes(problem, repair, pass_rows, duals, generator)
     decode_shard_state(problem, 0, list(map(shard.encode_part, PARTS)))

@@ -67,7 +67,7 @@ from dualgap.solver.local.chunks import (
     shuffle_chunk,
 )
 from dualgap.solver.local.decoder import decode_chunk
-from dualgap.solver.local.numbering import rank_chunk
+from dualgap.solver.local.feature_space import rank_chunk
 from dualgap.solver.local.records import SparseRecords
 from dualgap.solver.method.losses import (
     compute_coordinate_step,

@@ -1,32 +1,29 @@
 """A worker's part of each step. Its state is a cache of rows, and carries over from job to job."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.errors import InternalError
 from dualgap.solver.dense.block import decode_changes, decode_matrix, decode_vector
-from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
-from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
+from dualgap.solver.kernels.arrays import Integers
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.batches import RowSettings, create_row_settings
-from dualgap.solver.local.block_scanner import NO_WEIGHTS, BlockScanner
-from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
-from dualgap.solver.local.fingerprints import compute_packed_fingerprints
-from dualgap.solver.local.integer_repair import choose_dual_changes
-from dualgap.solver.local.matrix import BlockGroup, BlockSelection, LocalMatrix, RowTable
-from dualgap.solver.local.model import LocalModel, ModelPayloads
-from dualgap.solver.local.pass_runner import (
-    MIN_CALL_ROWS,
-    Clock,
-    PassRunner,
-    choose_run_length,
-    create_sparse_state,
-    list_runs,
+from dualgap.solver.local.batches import create_row_settings
+from dualgap.solver.local.block_scanner import (
+    NO_WEIGHTS,
+    BlockScanner,
+    add_private_limbs,
+    create_shared_limbs,
 )
+from dualgap.solver.local.block_table import BlockSelection, PackedBlock
+from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
+from dualgap.solver.local.feature_space import FeatureSpace
+from dualgap.solver.local.integer_repair import choose_dual_changes
+from dualgap.solver.local.model import LocalModel, ModelPayloads, encode_statistics
+from dualgap.solver.local.pass_runner import MIN_CALL_ROWS, Clock, PassRows, PassRunner
+from dualgap.solver.local.square_sums import SquareSums
 from dualgap.solver.method.frequent_columns import decode_singles
 from dualgap.solver.parameters import PassMeasures, StepKind, StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
@@ -34,10 +31,6 @@ from dualgap.solver.problem import Problem
 # A thread is worth its private records and its larger sigma if it gets this many kernel calls.
 _MIN_CALLS_PER_THREAD = 8
 _COPY_ROW_COUNT = 2**20
-
-
-class StateMismatchError(InternalError):
-    """A worker's memory differs from the blocks or the layout of the job."""
 
 
 class StepInput(NamedTuple):
@@ -64,109 +57,49 @@ class StepResult:
 
 
 class WorkerSolver:
-    """No method may run at the same time as another, or as one of matrix.
+    """No method may run at the same time as another.
 
     An instance is invalid once any method has raised an exception.
     """
 
-    def __init__(self, dense_features: tuple[int, ...], threads: Threads) -> None:
-        self.matrix = LocalMatrix(dense_features, threads)
-        self._model = LocalModel(self.matrix, 1)
-        self._valued_sums: Integers = np.zeros((0, DUAL_LIMB_COUNT), np.int64)
-        # S_kj and the sum of the weights over the blocks of _summed, under _summed_labels.
-        self._square_sums: Floats = np.zeros(0)
-        self._weight_sum = 0.0
-        self._summed: dict[int, BlockSelection] = {}
-        self._summed_labels = 0.0, 1.0
-        self._last_selection: list[BlockSelection] | None = None
-        self._fingerprints: dict[int, int] = {}
-        self._verified_table: RowTable | None = None
+    def __init__(self, threads: Threads) -> None:
+        self.threads = threads
+        self._create_space((), {})
 
-    def add_groups(
-        self,
-        groups: Sequence[BlockGroup],
-        selection: Sequence[BlockSelection],
-        labels: tuple[float, float] | None,
-    ) -> None:
-        """selection has the blocks of groups. labels are the job's class labels, if known."""
-        self._verified_table = None
-        self.matrix.add_groups(groups)
-        for group in groups:
-            self._fingerprints.update(group.fingerprints)
-        self._model.reserve_records()
-        added = [item for item in selection if not item.is_retired]
-        self._add_sums(added, labels or self._summed_labels)
+    @property
+    def blocks(self) -> Mapping[int, PackedBlock]:
+        return self._space.blocks
+
+    def add_blocks(self, blocks: Mapping[int, PackedBlock]) -> None:
+        """No row is read until number_features or the next step."""
+        self._space.add_blocks(blocks)
 
     def remove_blocks(self, keys: Collection[int]) -> None:
-        if not self._summed.keys().isdisjoint(keys):
-            self._clear_sums()
         if keys:
-            self.matrix.remove_blocks(keys)
-            for key in keys:
-                self._fingerprints.pop(key, None)
+            self._square_sums.remove_blocks(keys)
+            self._space.remove_blocks(keys)
 
-    def verify_state(self, problem: Problem, selection: Sequence[BlockSelection]) -> None:
-        """Raise StateMismatchError unless a step of problem would read the rows of selection."""
-        matrix, expected = self.matrix, problem.dense_features
-        layout = tuple(matrix.numbering.get_features()[: len(matrix.dense_features)].tolist())
-        if layout != expected:
-            raise StateMismatchError(f"the rows have dense_features={layout}, expected {expected}")
-        if (table := matrix.create_table(selection)) is not self._verified_table:
-            fingerprints = compute_packed_fingerprints(matrix, table)
-            for item, fingerprint in zip(selection, fingerprints, strict=True):
-                if fingerprint != self._fingerprints.get(item.key):
-                    raise StateMismatchError(f"the block with key={item.key} has other rows")
-            self._verified_table = table
-        model = self._get_model(problem)
-        model.add_new_features()
-        if not model.matches_numbering():
-            raise StateMismatchError("the shards' feature lists differ from the numbering")
+    def count_features(self) -> int:
+        return self._space.numbering.feature_count + len(self._space.dense_features)
 
-    def select_blocks(
-        self, selection: Sequence[BlockSelection], labels: tuple[float, float]
-    ) -> None:
-        """Prepare for passes over selection. If it only adds blocks, no others are read."""
-        if (selection, labels) != (self._last_selection, self._summed_labels):
-            if not set(selection).issuperset(self._summed.values()):
-                self._clear_sums()
-            self._add_sums([item for item in selection if item.key not in self._summed], labels)
-        self._last_selection = list(selection)
-
-    def _clear_sums(self) -> None:
-        """Subtracting a block would leave a rounding error that can exceed the other rows' sums."""
-        self._square_sums, self._weight_sum = np.zeros(0), 0.0
-        self._summed, self._last_selection = {}, None
-
-    def _add_sums(self, added: list[BlockSelection], labels: tuple[float, float]) -> None:
-        if labels != self._summed_labels and any(
-            len({*item.weight_scales}) > 1 for item in self._summed.values()
-        ):
-            added = [*self._summed.values(), *added]
-            self._clear_sums()
-        self._summed.update((item.key, item) for item in added)
-        self._summed_labels, self._last_selection = labels, None
-        count, threads = self.matrix.numbering.count, self.matrix.threads
-        self._square_sums = extend_array(self._square_sums, count, threads)
-        dense_count, (negative, positive) = len(self.matrix.dense_features), labels
-        settings = RowSettings(0, negative, positive - negative, 0.0, 1.0, 1.0, dense_count, False)
-        if added:
-            scanner = BlockScanner(self.matrix, added, settings, np.zeros(dense_count))
-            self._weight_sum += scanner.add_square_sums(self._square_sums)
+    def number_features(self, dense_features: tuple[int, ...]) -> None:
+        """Do the work of any step with these dense features that needs only the blocks."""
+        if dense_features != self._space.dense_features:
+            self._create_space(dense_features, self.blocks)
+        self._space.update_numberings()
 
     def prepare_scan(self, step: StepInput) -> None:
-        """Do the work of the next two methods that does not depend on the number of rows."""
-        model = self._get_model(step.problem)
+        """Do the work of the next two methods that their clock does not limit."""
+        self.number_features(step.problem.dense_features)
         if step.payloads:
-            model.get_weights(step.problem, step.payloads)
-        else:
-            model.add_new_features()
+            self._model.get_weights(step.problem, step.payloads)
 
     def compute_statistics(self, step: StepInput, clock: Clock) -> StepResult:
         problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
-        duals = self.concatenate_duals([step.duals])
-        sums = self._get_model(problem).clear_sums()
+        self._model.release_records()
+        duals, limbs = self.concatenate_duals([step.duals]), create_shared_limbs(self._space)
         factor, quantum = problem.inherited_dual_factor, step.parameters.passes.quantum
-        count, statistics = scanner.add_statistics(problem, factor, quantum, duals, sums, clock)
+        count, statistics = scanner.add_statistics(problem, factor, quantum, duals, limbs, clock)
         first_rows = scanner.table.first_rows
         report = WorkerReport(
             len(duals),
@@ -177,7 +110,9 @@ class WorkerSolver:
             dense_matrix=statistics.factor.tobytes(),
             constant_loss_sum=statistics.constant_loss_sum,
         )
-        updates = self._get_model(problem).encode_statistics(sums)
+        self._square_sums.add_statistics(problem, step.selection[:count], limbs, statistics)
+        add_private_limbs(self._space, statistics.private_limbs, limbs)
+        updates = encode_statistics(self._space, limbs, problem.shard_count)
         return StepResult(report, count, duals[: first_rows[count]], updates)
 
     def evaluate_blocks(self, step: StepInput, clock: Clock) -> StepResult:
@@ -195,7 +130,7 @@ class WorkerSolver:
         updates, scale = last.updates if last else None, step.parameters.change_scale
         self.apply_model(step.problem, step.payloads, step.selection, updates, scale)
         if shifts := step.parameters.drift_shifts:
-            self._model.shift_drifts(decode_singles(shifts), self._square_sums)
+            self._model.shift_drifts(decode_singles(shifts))
 
     def apply_model(
         self,
@@ -206,25 +141,27 @@ class WorkerSolver:
         change_scale: float = 1.0,
     ) -> None:
         """Do the work of prepare_step, unless it has been done with these arguments."""
-        model = self._get_model(problem)
-        model.add_new_features()
-        inputs = problem, payloads, selection, last_updates, change_scale
-        self.select_blocks(selection, problem.class_labels or (0.0, 1.0))
-        if model.pass_inputs != inputs:
-            model.apply_payloads(problem, payloads, self._square_sums, last_updates, change_scale)
-            model.pass_inputs = inputs
+        self.number_features(problem.dense_features)
+        self._square_sums.select_blocks(selection, problem.class_labels or (0.0, 1.0))
+        inputs = self._space.generation, problem, payloads, selection, last_updates, change_scale
+        if self._model.pass_inputs != inputs:
+            count = self._count_threads(sum(self.blocks[item.key].row_count for item in selection))
+            self._model.apply_payloads(problem, payloads, last_updates, change_scale, count)
+            self._space.create_table(selection, count)
+            self._model.pass_inputs = inputs
 
     def solve_step(
         self, step: StepInput, last: StepResult | None, seed: int, clock: Clock
     ) -> StepResult:
         """Run a SOLVE or a REPAIR step. It changes neither step nor last, so it can be repeated."""
         problem, parameters, passes = step.problem, step.parameters, step.parameters.passes
-        table, generator = self.matrix.create_table(step.selection), np.random.default_rng(seed)
-        duals = self.concatenate_duals([step.duals])
-        run_length, thread_count = choose_run_length(len(duals)), self._count_threads(len(duals))
+        duals, generator = self.concatenate_duals([step.duals]), np.random.default_rng(seed)
+        thread_count = self._count_threads(len(duals))
+        blocks = [self.blocks[item.key] for item in step.selection]
+        table = self._space.create_table(step.selection, thread_count)
+        rows = PassRows(step.selection, blocks, table)
         settings = PassSettings(
             create_row_settings(problem, thread_count > 1),
-            run_length,
             problem.l1 > 0,
             parameters.kind == StepKind.REPAIR,
             float(passes.quantum),
@@ -234,19 +171,17 @@ class WorkerSolver:
             parameters.repair,
         )
         self._model.pass_inputs = None
-        shared = create_sparse_state(self._model.records, self.matrix.slots.count)
-        model = self._create_dense_model(step, last)
-        runner = PassRunner(self.matrix, thread_count, settings, table, duals, model, shared)
-        runs = generator.permutation(list_runs(table.first_rows, run_length))
-        run_count, row_count = runner.visit_rows(runs, run_length, clock)
+        model = self._create_dense_model(step, last), self._model.records
+        runner = PassRunner(self.threads, thread_count, settings, rows, duals, *model, generator)
+        row_count = runner.visit_rows(clock)
         for _ in range(1, passes.pass_count):
-            if clock() < 1 and run_count == len(runs):
-                runner.visit_rows(generator.permutation(runs), run_length, clock)
+            if clock() < 1 and row_count == len(duals):
+                runner.visit_rows(clock)
         if passes.revisit_fraction and clock() < 1:
-            runner.revisit_rows(duals != step.duals, passes.revisit_fraction, generator, clock)
+            runner.revisit_rows(step.duals, passes.revisit_fraction, clock)
         repair = parameters.dense.integer_repair
         if repair is not None and any(item.key == repair.block_key for item in step.selection):
-            runner.change_duals(*choose_dual_changes(problem, repair, table, duals, generator))
+            runner.change_duals(*choose_dual_changes(problem, repair, rows, duals, generator))
         totals, factor = runner.merge_threads(), b""
         if parameters.resets_metric:
             factor = self._create_scanner(step, False).compute_gram_factor().tobytes()
@@ -261,21 +196,20 @@ class WorkerSolver:
             len(duals),
             row_count,
             tuple(totals.row_sums.tolist()),
-            self._weight_sum,
+            self._square_sums.weight_sum,
             PassMeasures(*totals.measures.tolist()),
             thread_count,
             totals.dense_sums.tobytes(),
             factor,
             runner.progress,
             step.selection[0].key if settings.is_repair else None,
-            self._model.encode_frequent_sums(problem, self._square_sums, shared.valued_sums),
+            self._model.encode_frequent_sums(problem),
         )
-        self._valued_sums = shared.valued_sums
         return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
 
     def encode_updates(self, result: StepResult) -> StepResult:
         """Complete the result of the solve_step that has just ended."""
-        return replace(result, updates=self._model.encode_updates(self._valued_sums))
+        return replace(result, updates=self._model.encode_updates())
 
     def concatenate_duals(self, parts: Sequence[Integers]) -> Integers:
         """Copy on all threads, because the pages of the result are slow to touch."""
@@ -287,7 +221,7 @@ class WorkerSolver:
                 count += len(piece)
         duals = np.empty(count, np.int64)
         outputs = np.split(duals, np.cumsum([sum(map(len, item)) for item in pieces.values()]))
-        self.matrix.threads.map_items(
+        self.threads.map_items(
             lambda pair: np.concatenate(pair[0], out=pair[1]),
             zip(pieces.values(), outputs, strict=False),
         )
@@ -295,30 +229,28 @@ class WorkerSolver:
 
     def _count_threads(self, row_count: int) -> int:
         useful_count = row_count // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS)
-        return max(1, min(self.matrix.threads.count, useful_count))
+        return max(1, min(self.threads.count, useful_count))
 
-    def _get_model(self, problem: Problem) -> LocalModel:
-        if self._model.shard_count != problem.shard_count:
-            self._model.divide_features(problem.shard_count)
-        return self._model
+    def _create_space(
+        self, dense_features: tuple[int, ...], blocks: Mapping[int, PackedBlock]
+    ) -> None:
+        self._space = FeatureSpace(dense_features, self.threads)
+        self._space.add_blocks(blocks)
+        self._square_sums = SquareSums(self._space)
+        self._model = LocalModel(self._space, self._square_sums)
 
     def _create_scanner(self, step: StepInput, has_sparse_weights: bool) -> BlockScanner:
+        self.number_features(step.problem.dense_features)
         weights = NO_WEIGHTS
         if has_sparse_weights:
-            weights = self._get_model(step.problem).get_weights(step.problem, step.payloads)
-        settings = create_row_settings(step.problem)
-        return BlockScanner(
-            self.matrix,
-            step.selection,
-            settings,
-            decode_vector(step.parameters.dense.weights),
-            weights,
-        )
+            weights = self._model.get_weights(step.problem, step.payloads)
+        settings, dense = create_row_settings(step.problem), step.parameters.dense.weights
+        return BlockScanner(self._space, step.selection, settings, decode_vector(dense), weights)
 
     def _create_dense_model(self, step: StepInput, last: StepResult | None) -> DenseModel:
         problem, dense = step.problem, step.parameters.dense
         gain = step.parameters.proximal.sigma or max(
-            1.0, problem.weight_sum / max(self._weight_sum, 1e-300)
+            1.0, problem.weight_sum / max(self._square_sums.weight_sum, 1e-300)
         )
         transform, slopes = decode_matrix(dense.transform), decode_vector(dense.drift)
         if last is not None:
