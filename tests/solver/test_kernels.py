@@ -14,8 +14,7 @@ from dualgap.solver.dense import algebra
 from dualgap.solver.kernels import codecs, limb_tables
 from dualgap.solver.kernels.elementary import compute_exp, compute_log
 from dualgap.solver.kernels.fixed_point import EPSILON, choose_product_scales, split_product
-from dualgap.solver.kernels.limb_tables import LimbTable, TableSum
-from dualgap.solver.kernels.numbering import MISSING, FeatureNumbering
+from dualgap.solver.kernels.limb_tables import MISSING, LimbTable, TableSum
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.method import losses
 
@@ -60,27 +59,6 @@ def test_indices_and_floats_survive_encoding(random, count):
     for dtype in (np.float32, np.float64):
         values = np.frombuffer(random.bytes(8 * count), dtype)
         assert decode_planes(encode_planes(values), dtype).tobytes() == values.tobytes()
-
-
-def test_features_are_numbered_by_first_occurrence(random):
-    numbering, expected = FeatureNumbering(), {}
-    for count in (0, 3, 100, 20_000, 50):
-        strided = random.integers(0, 1024, count) << 20  # These differ only in their high bits.
-        features = np.r_[strided, random.integers(0, 2**30, count), 2**30 - 1].astype(np.uint32)
-        numbers = [expected.setdefault(feature, len(expected)) for feature in features.tolist()]
-        assert numbering.number_features(features).tolist() == numbers
-    assert numbering.get_features().tolist() == list(expected)
-    numbers, missing = numbering.find_numbers(np.array([2**30, 2**30 - 1], np.uint32))
-    assert (numbers.tolist(), missing.tolist()) == ([MISSING, 0], [0])
-
-
-def test_numbering_accepts_larger_features_when_every_slot_is_in_use(random):
-    numbering, features = FeatureNumbering(), random.permutation(1024).astype(np.uint32)
-    assert numbering.number_features(features).tolist() == list(range(1024))
-    added = np.array([features[5] + 1024, features[5], 2**29 + features[5]], np.uint32)
-    assert numbering.find_numbers(added)[0].tolist() == [MISSING, 5, MISSING]
-    assert numbering.number_features(added).tolist() == [1024, 5, 1025]
-    assert numbering.number_features(features).tolist() == list(range(1024))
 
 
 def test_table_sum_equals_the_integer_sum_and_omits_zeros(random):

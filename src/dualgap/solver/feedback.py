@@ -29,7 +29,7 @@ import numpy as np
 
 from dualgap.solver.dense.block import decode_changes, decode_matrix, decode_vector
 from dualgap.solver.kernels.arrays import Floats
-from dualgap.solver.kernels.numbering import MISSING
+from dualgap.solver.kernels.limb_tables import MISSING
 from dualgap.solver.method.frequent_columns import (
     count_frequent_columns,
     decode_singles,

@@ -6,8 +6,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from dualgap.solver.kernels.threads import ONE_THREAD, Threads
-
 Buffer = bytes | memoryview
 Flags = NDArray[np.bool_]
 Bytes = NDArray[np.uint8]
@@ -26,12 +24,3 @@ def allocate_aligned(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[An
     byte_count = math.prod(shape) * dtype.itemsize
     memory = np.zeros(byte_count + 2 * _CACHE_LINE_SIZE, np.uint8)
     return memory[-memory.ctypes.data % _CACHE_LINE_SIZE :][:byte_count].view(dtype).reshape(shape)
-
-
-def extend_array(array: NDArray[Any], length: int, threads: Threads = ONE_THREAD) -> NDArray[Any]:
-    """Return array, or a copy that zeros extend to at least length rows."""
-    if length <= len(array):
-        return array
-    extended = allocate_aligned((max(length, 2 * len(array)), *array.shape[1:]), array.dtype)
-    threads.copy_array(extended[: len(array)], array)
-    return extended

@@ -16,8 +16,8 @@ from dualgap.solver.kernels.codecs import (
     encode_indices,
     encode_integers,
 )
-from dualgap.solver.kernels.numbering import MISSING
 
+MISSING = np.uint32(2**32 - 1)
 _LOOKAHEAD = 32
 _MAX_NEW_ROW_FRACTION = 0.25
 

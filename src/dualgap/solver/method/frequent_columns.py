@@ -8,7 +8,7 @@ import numpy as np
 
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Integers, Singles
-from dualgap.solver.kernels.numbering import MISSING
+from dualgap.solver.kernels.limb_tables import MISSING
 from dualgap.solver.method.columns import compute_column, convert_to_grid
 from dualgap.solver.method.model_payloads import ShardColumns, ShardModel
 from dualgap.solver.parameters import SlopeTerms

@@ -17,6 +17,7 @@ from dualgap.solver.kernels.codecs import (
 )
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, DUAL_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.limb_tables import (
+    MISSING,
     LimbTable,
     create_empty_table,
     decode_tables,
@@ -24,7 +25,6 @@ from dualgap.solver.kernels.limb_tables import (
     find_ranks,
     merge_indices,
 )
-from dualgap.solver.kernels.numbering import MISSING
 from dualgap.solver.method.anchor import (
     ANCHOR_ROW_COUNT,
     AVERAGE,
