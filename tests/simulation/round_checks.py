@@ -15,7 +15,7 @@ from dualgap.solver.certificate.bounds import Bounds
 from dualgap.solver.controller import safeguard
 from dualgap.solver.kernels.codecs import decode_integers
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.matrix import BlockGroup, BlockSelection
+from dualgap.solver.local.block_table import BlockSelection, pack_rows
 from dualgap.solver.shard.state import continue_shard_state, create_shard_state, decode_shard_state
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import create_solver_state
@@ -208,11 +208,7 @@ class RoundChecker:
         base = replicas.get_record(manifest.base, Manifest)
         auditor = RowAuditor(problem, manifest.solver, *model, Threads())
         rows = create_original_rows(tuple(partition.identity for partition in plan.partitions))
-        auditor.add_groups(
-            [BlockGroup(rows, {0: rows.row_count})],
-            [BlockSelection(0)],
-            [self._read_duals(manifest)],
-        )
+        auditor.add_blocks([pack_rows(rows)], [BlockSelection(0)], [self._read_duals(manifest)])
         row_audit, updates = auditor.finish_audit()
         shard_audits = []
         for index, update in enumerate(updates):

@@ -13,7 +13,7 @@ from dualgap.rows.sparse_rows import concatenate_rows, slice_rows
 from dualgap.rows.summary import merge_summaries, summarize_rows
 from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.matrix import BlockGroup, BlockSelection
+from dualgap.solver.local.block_table import BlockSelection
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import get_dense_model, plan_step
@@ -161,11 +161,9 @@ class Job(InProcessJob):
         """Return the mismatches and the bounds. base is the version before the head."""
         problem, head = self.problem, self.head
         auditor = RowAuditor(problem, head.state, *self.get_model(), Threads(2))
-        for key, rows in self.data.blocks.items():
+        for key in self.data.blocks:
             selection = [BlockSelection(key, self.data.weight_scales[key])]
-            auditor.add_groups(
-                [BlockGroup(rows, {key: rows.row_count})], selection, [head.duals[key]]
-            )
+            auditor.add_blocks([self.packed_blocks[key]], selection, [head.duals[key]])
         audit, updates = auditor.finish_audit()
         shards = []
         for shard, base_shard, update in zip(head.shards, base.shards, updates, strict=True):

@@ -12,7 +12,7 @@ from dualgap.rows.matrices import create_rows
 from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
 from dualgap.solver.dense.block import decode_vector
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.matrix import BlockGroup, BlockSelection
+from dualgap.solver.local.block_table import BlockSelection
 from dualgap.solver.shard.updates import StatisticsSum
 
 TOLERANCE_MISMATCH = "the dense tolerances exceed those of the rows"
@@ -89,9 +89,8 @@ def audit_tolerances(job, base, tolerances):
     state, (shard,), duals, step = job.head
     state = replace(state, dense=replace(state.dense, tolerances=tolerances.tobytes()))
     auditor = RowAuditor(job.problem, state, *job.get_model(), Threads(1))
-    for key, rows in job.blocks.items():
-        group = BlockGroup(rows, {key: rows.row_count})
-        auditor.add_groups([group], [BlockSelection(key)], [duals[key]])
+    for key, block in job.packed_blocks.items():
+        auditor.add_blocks([block], [BlockSelection(key)], [duals[key]])
     audit, (update,) = auditor.finish_audit()
     (total := StatisticsSum()).add_update(update, 1)
     shards = [audit_shard(shard, total, base.shards[0], base.state, step)]
