@@ -53,7 +53,7 @@ class Table:
         dense[::2] = dense[::2].astype(np.float32)
         rows = np.arange(row_count).repeat(20)
         columns = ((COLUMN_COUNT - 3) ** random.random(len(rows))).astype(int) - 1
-        values = np.where(random.random(len(rows)) < 0.3, random.normal(size=len(rows)), 1.0)
+        values = np.where(random.random(len(rows)) < 0.3, random.uniform(-3, -0.01, len(rows)), 1.0)
         others = sparse.csr_array((values, (rows, columns)), (row_count, COLUMN_COUNT - 3))
         self.matrix = sparse.hstack([dense, others], "csr")
         self.weights = random.normal(size=COLUMN_COUNT)

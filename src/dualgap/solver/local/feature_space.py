@@ -292,7 +292,8 @@ def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk) -> None:
     is_known = replace_by_ranks(numbering, chunk.shared, chunk.ends[SHARED_ENDS, row_count] + 0)
     count = np.int64(chunk.ends[VALUED_ENDS, row_count])
     for entry in range(count):
-        if (upcoming := valued[np.uint64(min(entry + LOOKAHEAD, count - 1))]) >= SHARED:
+        upcoming = valued[np.uint64(min(entry + LOOKAHEAD, count - 1))]
+        if upcoming >= SHARED:
             prefetch_word(slots, upcoming & TARGET_MASK)
         if valued[entry] >= SHARED:
             slot = find_rank(slots, valued[entry] & TARGET_MASK)
@@ -313,14 +314,16 @@ def _mark_private_features(
     next_rows = np.zeros(len(tile_counts) if increment * max_count else 0, np.uint16)
     for row in range(0, row_count if len(next_rows) else 0, TILE_ROW_COUNT):
         stop = min(row_count, row + TILE_ROW_COUNT)
-        for kind, items in (PRIVATE_ENDS, chunk.private), (VALUED_ENDS, chunk.valued):
+        for kind in (PRIVATE_ENDS, VALUED_ENDS):
+            items = chunk.private if kind == PRIVATE_ENDS else chunk.valued
             for entry in range(chunk.ends[kind, row], chunk.ends[kind, stop]):
                 number = items[entry]
                 if number < SHARED and tile_counts[number] < max_count:
                     tile_counts[number] += increment * (next_rows[number] <= row)
                     next_rows[number] = stop
     for entry in range(chunk.ends[VALUED_ENDS, row_count]):
-        if (target := chunk.valued[entry]) >= SHARED:
+        target = chunk.valued[entry]
+        if target >= SHARED:
             chunk.valued[count] = target & TARGET_MASK
             count += 1
         elif not is_valued[target]:

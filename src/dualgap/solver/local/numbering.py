@@ -55,15 +55,15 @@ class NumberingBuilder:
 
     def __init__(self, base: Numbering, feature_limit: int, threads: Threads) -> None:
         self._threads, self._lock = threads, threading.Lock()
-        self._word_count = max(feature_limit // 32 + 2, 0 if base.hash_shift else len(base.words))
+        base_limit = int(base.features.max(initial=0)) if base.hash_shift else 0
+        self._word_count = max(feature_limit, base_limit) // 32 + 2
+        self._word_count = max(self._word_count, 0 if base.hash_shift else len(base.words))
         self._min_bitmap_count = 32 * self._word_count * _MIN_BITMAP_DENSITY
         self._lists: list[Indices] = []
         self._listed_count = 0
         self._words: Integers | None = None
         if base.hash_shift or base.feature_count < self._min_bitmap_count:
-            features = list_features(base, threads)
-            self._word_count = max(self._word_count, int(features.max(initial=0)) // 32 + 2)
-            self.add_features(features)
+            self.add_features(list_features(base, threads))
         else:
             self._words = np.zeros(self._word_count, np.int64)
             threads.copy_array(self._words[: len(base.words)], base.words)

@@ -177,7 +177,8 @@ def _prefetch_rows(chunk: Chunk, start: int, size: int, shared: Any, slots: Any)
     for entry in range(*get_entries(chunk, SHARED_ENDS, start, size)):
         prefetch_to_level_2(get_array_address(shared) + shared.strides[0] * chunk.shared[entry])
     for entry in range(*get_entries(chunk, VALUED_ENDS, start, size)):
-        if (target := chunk.valued[entry]) >= SHARED:
+        target = chunk.valued[entry]
+        if target >= SHARED:
             prefetch_to_level_2(get_array_address(slots) + slots.strides[0] * (target - SHARED))
 
 
