@@ -1,6 +1,7 @@
 """Runs the scans of scans.py over whole blocks, on all threads, until a time limit."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import closing
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +29,7 @@ from dualgap.solver.local.scans import (
     ThreadSums,
     scan_tiles,
 )
+from dualgap.solver.local.windows import stream_parts
 from dualgap.solver.method.losses import SQUARED
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
@@ -180,14 +182,14 @@ class BlockScanner:
     ) -> tuple[int, Floats, list[ThreadSums]]:
         """Return the number of completed blocks, their row sums, and each thread's other sums."""
 
-        def list_groups() -> Iterator[tuple[Visits, float]]:
+        def list_groups() -> Iterator[tuple[int, tuple[Visits, float]]]:
             tiles = list_tiles(self.table.first_rows)
             offsets = tiles.searchsorted(np.array(self._starts) << TILE_SHIFT).tolist()
             for group, start in enumerate(self._starts[:-1]):
                 if group and clock() >= min(1, group / (len(self._starts) - 1) + _MAX_LAG):
                     return
                 sign = -1.0 if self._selection[start].is_retired else 1.0
-                yield Visits(tiles[offsets[group] : offsets[group + 1]]), sign
+                yield start, (Visits(tiles[offsets[group] : offsets[group + 1]]), sign)
 
         def scan_group(thread: int, group: tuple[Visits, float]) -> Floats:
             if thread not in buffers:
@@ -199,5 +201,7 @@ class BlockScanner:
 
         buffers: dict[int, tuple[Chunk, Floats, Floats]] = {}
         parts = [self._create_sums(scan) for _ in range(self._thread_count)]
-        sums = self._space.threads.deal_items(scan_group, list_groups(), self._thread_count)
+        blocks = [self._space.blocks[item.key] for item in self._selection]
+        with closing(stream_parts(blocks, list_groups())) as groups:
+            sums = self._space.threads.deal_items(scan_group, groups, self._thread_count)
         return self._starts[len(sums)], sum(sums, np.zeros(SUM_COUNT + 1)), parts

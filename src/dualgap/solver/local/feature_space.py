@@ -5,7 +5,9 @@ records and sums. Every sparse feature has a rank in the numbering, and one with
 1 also has a slot, for its longer sums. Blocks are read only when a numbering is needed.
 """
 
+import itertools
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import closing
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +20,7 @@ from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import (
     SHARED,
     TARGET_MASK,
+    TILE_SHIFT,
     BlockSelection,
     BlockTable,
     PackedBlock,
@@ -49,6 +52,7 @@ from dualgap.solver.local.numbering import (
     prefetch_word,
     replace_by_ranks,
 )
+from dualgap.solver.local.windows import stream_parts
 
 # An addition to a record that another core has used costs 20 times as much as one to a copy.
 MAX_PRIVATE_COUNT = 2**18
@@ -123,7 +127,7 @@ class FeatureSpace:
         features = self.private_features[1:]
         limit = max(int(features.max(initial=0)), *(item.header.feature_count for item in blocks))
         builders = [NumberingBuilder(item, limit, self.threads) for item in self.numberings]
-        self._mark_features(create_table(blocks, selection, self._targets), selection, *builders)
+        self._mark_features(blocks, selection, *builders)
         builders[0].add_features(features)
         builders[1].add_features(self.private_features[self._is_valued])
         self.slots = builders[1].create_numbering()
@@ -238,7 +242,7 @@ class FeatureSpace:
 
     def _mark_features(
         self,
-        table: BlockTable,
+        blocks: Sequence[PackedBlock],
         selection: Sequence[BlockSelection],
         binary: NumberingBuilder,
         valued: NumberingBuilder,
@@ -249,14 +253,16 @@ class FeatureSpace:
             count = _mark_private_features(chunk, increment, max_count, counts, self._is_valued)
             valued.add_features(chunk.valued[:count])
 
+        table = create_table(blocks, selection, self._targets)._replace(has_dense_values=False)
         sample_count = int(table.first_rows[-1]) // (TILE_ROW_COUNT * _MIN_SAMPLE_TILE_COUNT)
         stride = max(1, min(_MAX_SAMPLE_STRIDE, sample_count))
         max_count = _TILES_PER_THREAD * self.threads.count * (self.threads.count > 1)
-        map_chunks(table._replace(has_dense_values=False), selection, mark_chunk, self.threads)
+        map_chunks(table, blocks, selection, mark_chunk, self.threads)
 
 
 def map_chunks(
     table: BlockTable,
+    blocks: Sequence[PackedBlock],
     selection: Sequence[BlockSelection],
     function: Callable[[int, Chunk], None],
     threads: Threads,
@@ -274,8 +280,9 @@ def map_chunks(
             function(index, chunk)
 
     tiles, chunks = list_tiles(table.first_rows), dict[int, Chunk]()
-    part_count = -(-len(tiles) // LARGE_CHUNK_TILE_COUNT)
-    threads.deal_items(decode_part, range(part_count), part_count)
+    first_blocks = (tiles[::LARGE_CHUNK_TILE_COUNT] >> TILE_SHIFT).tolist()
+    with closing(stream_parts(blocks, zip(first_blocks, itertools.count()))) as parts:
+        threads.deal_items(decode_part, parts, len(first_blocks))
 
 
 def _intersect_ranks(ranks: Indices, others: Indices) -> tuple[Integers, Integers]:

@@ -71,7 +71,7 @@ class MarginScanner:
         targets, dense, private = self._create_targets(blocks[0].dictionary)
         table = create_table(blocks, selection, targets)
         columns = np.empty((3, table.first_rows[-1]))
-        map_chunks(table, selection, add_chunk, ONE_THREAD)
+        map_chunks(table, blocks, selection, add_chunk, ONE_THREAD)
         return columns
 
 
