@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from dualgap.errors import InvalidInputError
 from dualgap.model.linear_model import Model, ModelMetadata, compute_sigmoid
 from dualgap.rows.labels import validate_labels
-from dualgap.rows.sampling import Floats, compute_positive_fractions, correct_rows
+from dualgap.rows.sampling import Floats, compute_positive_fractions, correct_labels_and_weights
 from dualgap.rows.sparse_rows import Rows
 
 DEFAULT_BIN_COUNT = 4096
@@ -19,6 +19,8 @@ MAX_CALIBRATION_BIN_COUNT = 100
 # The weights of a bin's negatives and positives, and the weighted sum of its probabilities.
 SUM_NAMES = ("negative_weight", "positive_weight", "predicted_weight")
 BIN_TYPE = np.dtype([("key", "<i8"), *((name, "<f8") for name in SUM_NAMES)])
+# The margins, the labels and the weights of some rows.
+Columns = tuple[Floats, Floats, Floats]
 # The loss of a positive row, as a function of its margin.
 _CLASSIFIER_LOSSES: dict[str, Callable[[Floats], Floats]] = {
     "logistic": lambda margins: np.logaddexp(0, -margins),
@@ -56,23 +58,32 @@ class MetricSums(msgspec.Struct, frozen=True, array_like=True):
 def compute_metric_sums(
     model: Model, rows: Rows, negative_sampling_rate: float = 1.0
 ) -> MetricSums:
+    columns = model.compute_margins(rows), rows.labels, rows.weights
+    return sum_checked_metrics(model, columns, negative_sampling_rate)
+
+
+def sum_checked_metrics(
+    model: Model, columns: Columns, negative_sampling_rate: float
+) -> MetricSums:
     if class_labels := model.metadata.class_labels:
-        validate_labels(class_labels, rows.labels)
-    return sum_sampled_metrics(model, rows, negative_sampling_rate)[0]
+        validate_labels(class_labels, columns[1])
+    return sum_sampled_metrics(model, columns, negative_sampling_rate)[0]
 
 
 def sum_sampled_metrics(
-    model: Model, rows: Rows, negative_sampling_rate: float, max_bin_count: int = DEFAULT_BIN_COUNT
-) -> tuple[MetricSums, tuple[Floats, Floats, Floats]]:
-    """Also return the margins, and the labels and weights that estimate the unsampled rows."""
-    margins, training_sums = model.compute_margins(rows), None
-    if model.metadata.class_labels and negative_sampling_rate != 1:
+    model: Model,
+    columns: Columns,
+    negative_sampling_rate: float,
+    max_bin_count: int = DEFAULT_BIN_COUNT,
+) -> tuple[MetricSums, Columns]:
+    """Also return the columns with the labels and weights that estimate the unsampled rows."""
+    (margins, labels, weights), training_sums = columns, None
+    if (class_labels := model.metadata.class_labels) and negative_sampling_rate != 1:
         if model.metadata.objective.loss == "logistic":
             shifted = margins - math.log(negative_sampling_rate)
-            sampled = sum_metrics(model, shifted, rows.labels, rows.weights)
-            training_sums = sampled.get_training_sums()
-        rows = correct_rows(rows, model.metadata.class_labels, negative_sampling_rate)
-    columns = margins, rows.labels, rows.weights
+            training_sums = sum_metrics(model, shifted, labels, weights).get_training_sums()
+        rate = negative_sampling_rate
+        columns = margins, *correct_labels_and_weights(labels, weights, class_labels, rate)
     sums = sum_metrics(model, *columns, max_bin_count)
     return msgspec.structs.replace(sums, training_sums=training_sums), columns
 

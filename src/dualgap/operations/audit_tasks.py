@@ -9,6 +9,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from itertools import chain
+from typing import Any
 
 from dualgap.checkpoints.committed_state import (
     RECORD_TIMEOUT,
@@ -23,10 +24,14 @@ from dualgap.checkpoints.duals import Duals, read_duals
 from dualgap.checkpoints.stored_models import ModelCache
 from dualgap.migrations.solver_state.objective import sum_losses
 from dualgap.operations.block_groups import (
-    SCAN_BATCH_SIZE,
+    READ_TIMEOUT,
+    RETRY_TIMEOUT,
+    BlockSource,
     batch_blocks,
     decode_batch,
-    decode_groups,
+    read_packed_blocks,
+    read_stored_blocks,
+    split_blocks,
 )
 from dualgap.operations.worker_operations import AuditSplit, SumLosses
 from dualgap.protocol.records import Dataset
@@ -42,14 +47,11 @@ from dualgap.solver.certificate.audit import (
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.training.manifest import Block, Manifest, create_weight_index, select_block
 
-READ_TIMEOUT = 60.0
-RETRY_TIMEOUT = 15.0
-# One batch is fetched and decoded, one is numbered, and one is scanned.
-CONCURRENT_BATCH_COUNT = 3
+# Each batch of blocks moves the sums of all features, so it is about as large as those.
+MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN = 2**26, 64
 
 
 def list_owners(manifest: Manifest) -> list[str]:
@@ -58,12 +60,10 @@ def list_owners(manifest: Manifest) -> list[str]:
 
 
 class AuditTasks:
-    """rows is the source of the blocks. Both kinds verify each block against its digest."""
-
     def __init__(
         self,
         blobs: BlobClient,
-        rows: BlobClient | BlockCache,
+        rows: BlockSource,
         models: ModelCache,
         thread_count: int,
     ) -> None:
@@ -78,8 +78,8 @@ class AuditTasks:
         blocks = await read_blocks(blobs, plan.partitions)
 
         async def sum_batch(batch: list[Block]) -> float:
-            contents = await self._read_rows(batch)
-            rows = await run_blocking(decode_batch, batch, contents, model.metadata.class_labels)
+            stored = await read_stored_blocks(self._rows, batch)
+            rows = await run_blocking(decode_batch, batch, stored, model.metadata.class_labels)
             return await run_blocking(sum_losses, model, rows)
 
         batches = batch_blocks(blocks[request.split_index :: request.split_count])
@@ -94,26 +94,29 @@ class AuditTasks:
         block_ids = {block_id for group in groups for block_id in group.block_ids}
         partitions = await read_plan_blocks(self._blobs, plan, block_ids)
         blocks = {block.block_id: block for block in chain.from_iterable(partitions)}
-        decoding_threads = Threads(self._thread_count)
+        duals, unread_groups = dict[int, Duals](), iter(groups)
 
-        async def add_batch(duals: dict[int, Duals], batch: list[Block]) -> None:
-            contents = await self._read_rows(batch)
-            rows = await run_blocking(decode_groups, batch, contents, decoding_threads)
-            block_duals = [duals[block.block_id] for block in batch]
+        async def read_batch_duals(batch: list[Block]) -> list[Duals]:
+            # A chunk of duals may span any blocks of its group, so each group's are read at once.
+            while batch[-1].block_id not in duals:
+                read = partial(read_duals, self._blobs, [next(unread_groups)], blocks, READ_TIMEOUT)
+                duals.update(await retry_unavailable(read, RETRY_TIMEOUT))
+            return [duals.pop(block.block_id) for block in batch]
+
+        async def add_batch(batch: list[Block]) -> None:
+            rows = read_packed_blocks(self._rows, batch, self._thread_count + 1)
+            inputs: list[Any] = await gather_results([rows, read_batch_duals(batch)])
             selection = list(map(select_block, batch))
-            await run_blocking(auditor.add_groups, rows, selection, block_duals)
+            await run_blocking(auditor.add_blocks, inputs[0], selection, inputs[1])
 
+        members = [blocks[block_id] for group in groups for block_id in group.block_ids]
+        batch_size = max(MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN * plan.problem.column_count)
         index, threads = create_weight_index(plan, manifest), Threads(self._thread_count)
         async with self._models.open_weights(index) as weights:
             arguments = plan.problem, manifest.solver, weights, index.intercept, threads
             auditor = await run_blocking(RowAuditor, *arguments)
-            # A chunk of duals may span any blocks of its group, so each group's are read at once.
-            for group in groups:
-                read = partial(read_duals, self._blobs, [group], blocks, READ_TIMEOUT)
-                add_blocks = partial(add_batch, await retry_unavailable(read, RETRY_TIMEOUT))
-                members = (blocks[block_id] for block_id in group.block_ids)
-                batches = batch_blocks(members, 2 * SCAN_BATCH_SIZE * self._thread_count)
-                await map_concurrently(add_blocks, batches, CONCURRENT_BATCH_COUNT)
+            for batch in split_blocks(members, batch_size):
+                await add_batch(batch)
             return await run_blocking(auditor.finish_audit)
 
     async def audit_shard(
@@ -140,8 +143,3 @@ class AuditTasks:
         return await run_blocking(
             audit_shard, shard, total, base, manifest.base_solver, manifest.step
         )
-
-    async def _read_rows(self, blocks: Sequence[Block]) -> list[Buffer]:
-        locations = [block.reference.location for block in blocks]
-        read = partial(self._rows.get_ranges, locations, READ_TIMEOUT)
-        return await retry_unavailable(read, RETRY_TIMEOUT)

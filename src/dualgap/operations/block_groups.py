@@ -1,34 +1,54 @@
-"""Decodes stored blocks in groups, because a call for each small block would cost more."""
+"""Divides stored blocks into batches, and reads those for one scan."""
 
 from collections.abc import Iterable, Sequence
+from functools import partial
+from itertools import chain
 
-from dualgap.rows.blocks import decode_block, decode_blocks
+from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.sampling import correct_rows
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
-from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.fingerprints import compute_decoded_fingerprints
-from dualgap.solver.local.matrix import BlockGroup
-from dualgap.storage.digests import Buffer
+from dualgap.runtime.concurrency import map_concurrently, run_blocking
+from dualgap.runtime.retries import retry_unavailable
+from dualgap.solver.local.block_table import PackedBlock
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.stored_blocks import (
+    BlockReader,
+    StoredBlock,
+    convert_blocks,
+    create_local_dictionary,
+    decode_stored_blocks,
+)
 from dualgap.training.manifest import Block
 
-GROUP_BYTES = 2**20
+READ_TIMEOUT = 60.0
+RETRY_TIMEOUT = 15.0
+READ_BYTE_COUNT = 8 * 2**20
 # A scan of a dataset reads batches of this size, which bounds its memory.
 SCAN_BATCH_SIZE = 2_000_000
+# Both kinds verify each block against its digest whenever they read it.
+BlockSource = BlockReader | BlockCache
 
 
-def decode_groups(
-    blocks: Sequence[Block], buffers: Sequence[Buffer], threads: Threads
-) -> list[BlockGroup]:
-    contents = {block.key: buffer for block, buffer in zip(blocks, buffers, strict=True)}
+async def read_stored_blocks(source: BlockSource, blocks: Sequence[Block]) -> list[StoredBlock]:
+    read = partial(source.read_blocks, [block.reference.location for block in blocks], READ_TIMEOUT)
+    return await retry_unavailable(read, RETRY_TIMEOUT)
 
-    def decode_group(members: list[Block]) -> BlockGroup:
-        rows = decode_blocks([contents[block.key] for block in members])
-        keys = [block.key for block in members]
-        row_counts = [block.reference.row_count for block in members]
-        columns = row_counts, compute_decoded_fingerprints(rows, row_counts)
-        return BlockGroup(rows, *(dict(zip(keys, column, strict=True)) for column in columns))
 
-    return threads.map_items(decode_group, split_blocks(blocks, GROUP_BYTES))
+async def read_packed_blocks(
+    source: BlockSource,
+    blocks: Sequence[Block],
+    concurrency: int,
+    dictionary: Dictionary | None = None,
+) -> list[PackedBlock]:
+    """Blocks of earlier formats are encoded with dictionary, or with one of their own."""
+    batches = split_blocks(blocks, READ_BYTE_COUNT)
+    parts = await map_concurrently(partial(read_stored_blocks, source), batches, concurrency)
+    if not all(block.dictionary for block in chain(*parts)):
+        dictionary = dictionary or await run_blocking(create_local_dictionary, [*chain(*parts)])
+        parts = await map_concurrently(
+            lambda part: run_blocking(convert_blocks, part, dictionary), parts, concurrency
+        )
+    return [PackedBlock(item.content, item.dictionary) for item in chain(*parts) if item.dictionary]
 
 
 def split_blocks(blocks: Sequence[Block], byte_count: int) -> list[list[Block]]:
@@ -59,10 +79,10 @@ def batch_blocks(blocks: Iterable[Block], batch_size: int = SCAN_BATCH_SIZE) -> 
 
 
 def decode_batch(
-    blocks: Sequence[Block], contents: Sequence[Buffer], class_labels: tuple[float, float] | None
+    blocks: Sequence[Block], stored: Sequence[StoredBlock], class_labels: tuple[float, float] | None
 ) -> Rows:
     """Decode blocks, and weight their negatives by the inverse of their sampling rates."""
-    parts = list(map(decode_block, contents))
+    parts = [decode_stored_blocks([block]) for block in stored]
     for index, block in enumerate(blocks):
         if class_labels is not None and block.negative_sampling_rate != 1:
             parts[index] = correct_rows(parts[index], class_labels, block.negative_sampling_rate)

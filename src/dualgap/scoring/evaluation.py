@@ -54,8 +54,9 @@ def evaluate_files(
         )
         for batch in read_batches(source, count_cores()):
             rows = batch.rows
+            columns = model.compute_margins(rows), rows.labels, rows.weights
             sums, columns = metrics.sum_sampled_metrics(
-                model, rows, negative_sampling_rate, MAX_BIN_COUNT
+                model, columns, negative_sampling_rate, MAX_BIN_COUNT
             )
             parts.append(sums)
             if group_column is not None:

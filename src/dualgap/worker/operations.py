@@ -11,11 +11,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from dualgap.checkpoints.stored_models import ModelCache
-from dualgap.model.metrics import MetricSums, compute_metric_sums, merge_metric_sums
+from dualgap.model.metrics import MetricSums, merge_metric_sums, sum_checked_metrics
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
 from dualgap.operations.audit_tasks import RETRY_TIMEOUT, AuditTasks
-from dualgap.operations.block_groups import batch_blocks, decode_batch
+from dualgap.operations.block_groups import batch_blocks, read_packed_blocks
 from dualgap.operations.worker_calls import run_operation
 from dualgap.operations.worker_operations import (
     POLL_SECONDS,
@@ -30,6 +30,7 @@ from dualgap.operations.worker_operations import (
     SumLosses,
 )
 from dualgap.protocol.api import NodeStatus
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.runtime.concurrency import (
     has_task_failed,
     map_concurrently,
@@ -37,6 +38,8 @@ from dualgap.runtime.concurrency import (
     start_shared_task,
 )
 from dualgap.solver.certificate.audit import ShardAudit
+from dualgap.solver.local.block_table import BlockSelection, PackedBlock
+from dualgap.solver.local.margins import MarginScanner
 from dualgap.storage.block_cache import BlockCache
 from dualgap.training.manifest import Block
 from dualgap.training.memory import MAX_MEMORY_FRACTION
@@ -48,9 +51,6 @@ EXPIRY_SECONDS = 30.0
 # A reply of None restarts the client's retry_timeout, so an operation that fails after such a
 # reply is started again only this often.
 MAX_RESTART_COUNT = 3
-READ_TIMEOUT = 60.0
-# One batch is fetched while another is evaluated.
-CONCURRENT_BATCH_COUNT = 2
 
 _Handler = Callable[[Any], Coroutine[Any, Any, Any]]
 
@@ -69,7 +69,7 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
         ListWorkerFiles: files.list_files,
         DescribeWorkerFile: files.describe_file,
         ImportWorkerFile: files.import_file,
-        EvaluateVersion: partial(_evaluate_version, models, block_cache),
+        EvaluateVersion: partial(_evaluate_version, models, block_cache, context.thread_count),
         SumLosses: audits.sum_losses,
         AuditShard: partial(_audit_shard, context.network, audits),
     }
@@ -136,17 +136,22 @@ async def _audit_shard(network: Network, audits: AuditTasks, request: AuditShard
 
 
 async def _evaluate_version(
-    models: ModelCache, block_cache: BlockCache, request: EvaluateVersion
+    models: ModelCache, block_cache: BlockCache, thread_count: int, request: EvaluateVersion
 ) -> BlockMetrics:
-    async def evaluate_batch(blocks: list[Block]) -> MetricSums:
-        locations = [block.reference.location for block in blocks]
-        contents = await block_cache.get_ranges(locations, READ_TIMEOUT)
-        rows = await run_blocking(decode_batch, blocks, contents, None)
+    def sum_batch(blocks: list[Block], packed: list[PackedBlock]) -> MetricSums:
+        selection = [BlockSelection(block.key, decay=block.decay) for block in blocks]
+        columns = scanner.compute_margins(packed, selection)
+        margins, labels, weights = columns if columns[2].all() else columns[:, columns[2] > 0]
         rate = blocks[0].negative_sampling_rate if request.class_labels else 1.0
-        return await run_blocking(compute_metric_sums, model, rows, rate)
+        return sum_checked_metrics(model, (margins, labels, weights), rate)
+
+    async def evaluate_batch(blocks: list[Block]) -> MetricSums:
+        packed = await read_packed_blocks(block_cache, blocks, 1, EMPTY_DICTIONARY)
+        return await run_blocking(sum_batch, blocks, packed)
 
     runs = groupby(request.blocks, lambda block: block.negative_sampling_rate)
     batches = [batch for _, blocks in runs for batch in batch_blocks(blocks)]
     async with models.open_model(request.version) as model:
-        parts = await map_concurrently(evaluate_batch, batches, CONCURRENT_BATCH_COUNT)
+        scanner = MarginScanner(model.sparse_weights, model.intercept)
+        parts = await map_concurrently(evaluate_batch, batches, thread_count + 1)
     return BlockMetrics(model.metadata, await run_blocking(merge_metric_sums, parts))

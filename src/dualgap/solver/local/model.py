@@ -120,8 +120,11 @@ class LocalModel:
         if self._weights is None or self._weights[0] != tuple(payloads):
             self._weights = None
             map_items, shards = self._space.threads.map_items, range(problem.shard_count)
-            self._weights = tuple(payloads), self._space.collect_weights(
-                lambda store_part: map_items(lambda shard: store_part(*get_part(shard)), shards)
+            self._weights = (
+                tuple(payloads),
+                self._space.collect_weights(
+                    lambda store_part: map_items(lambda shard: store_part(*get_part(shard)), shards)
+                ),
             )
         return self._weights[1]
 
