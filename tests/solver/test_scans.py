@@ -208,4 +208,5 @@ def test_removed_block_is_not_retained(table):
     space.remove_blocks([-1])
     gc.collect()
     assert reference() is None
+    square_sums.select_blocks(select_blocks(ALL_KEYS), LABELS)
     check_square_sums(table, space, square_sums, ALL_KEYS)
