@@ -51,6 +51,12 @@ for 2^30 (one run), while loopback HTTP transfers 2^28 weights as `.sparse` in 0
 - One fused kernel should come near the time of zstd, but would make `predict_row` need Numba. The other remedy is to store the arrays
   of the `.sparse` file, which are read in 4 to 7 ns per weight, once the readers of 0.3.0 need no support.
 
+## The dense array tripled the readers' time
+
+On the miniature (2^23 features, nearly all in use), the readers took 5.9 to 13.5 s against 2.8 to 4.2 s before. The guess was the decoding. A profile of such a model on one core showed 44 ns
+per weight for that, and **96 for the dense array**, which listed every weight with int64 arithmetic and scattered it. It now expands the 16-bit codes through the bitmaps, transposes them in
+batches and looks them up: 10 ns. Fewer passes in the decoding (32-bit halves of the values, wrapping arithmetic for the keys) gave 39 to 42 ns instead of 43 to 45, and were not kept.
+
 ## Scoring
 
 Generated raw log rows, three to five alternating runs. The predictions before and after are bit-identical.

@@ -38,7 +38,7 @@ def create_sparse_weights(dense, segment_count):
     return builder.create_weights()
 
 
-@pytest.fixture(params=[(1, 1), (1025, 1), (40_001, 7), (5, 9)], ids=str)
+@pytest.fixture(params=[(1, 1), (1025, 1), (70_001, 7), (5, 9)], ids=str)
 def shape(request, monkeypatch):
     monkeypatch.setattr(sparse_weights, "BATCH_SIZE", 2**12)
     monkeypatch.setattr("dualgap.model.dense_file.BATCH_SIZE", 1000)

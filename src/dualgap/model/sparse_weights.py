@@ -17,7 +17,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from dualgap.model.weight_codes import CODE_VALUES, ESCAPE_CODE, Codes, Floats, encode_values
+from dualgap.model.weight_codes import (
+    CODE_VALUES,
+    ESCAPE_CODE,
+    UNUSED_CODE,
+    Codes,
+    Floats,
+    encode_values,
+)
 from dualgap.runtime.caching import cache_property
 from dualgap.runtime.kernels import compile_lazy_kernel
 from dualgap.schema.limits import MAX_FEATURE_COUNT
@@ -134,8 +141,22 @@ class SparseWeights:
 
     def create_dense_array(self, length: int) -> Floats:
         dense = np.zeros(length)
-        for entries in self._split_entries(np.arange(len(self._directory)).reshape(1, -1)):
-            dense.put(*self._list_entries(entries))
+        # Listing a weight takes about ten times as long as expanding a feature.
+        if 10 * self.nonzero_count < self.feature_count:
+            for entries in self._split_entries(np.arange(len(self._directory)).reshape(1, -1)):
+                dense.put(*self._list_entries(entries))
+            return dense
+        directory, words, codes, exceptions = self.get_arrays()
+        codes = _expand_items(_expand_items(directory, words, 0), codes, UNUSED_CODE)
+        codes, values = codes.reshape(self.segment_count, -1), CODE_VALUES.copy()
+        values[UNUSED_CODE] = 0.0
+        step = max(1, 2**16 // self.segment_count)  # Such a batch stays in the cache.
+        for start in range(0, math.ceil(self.feature_count / self.segment_count), step):
+            target = dense[start * self.segment_count : (start + step) * self.segment_count]
+            batch = codes[:, start : start + step].T.ravel()[: len(target)]
+            values.take(batch, out=target[: len(batch)], mode="wrap")
+        segments, positions = np.divmod(np.flatnonzero(codes >= ESCAPE_CODE), self._segment_length)
+        dense[positions * self.segment_count + segments] = exceptions
         return dense
 
     def compute_norms(self) -> tuple[float, float]:
@@ -292,6 +313,14 @@ def list_bits(word_indices: Integers, words: Bitmaps) -> Integers:
     bits = np.unpackbits(words[is_used].view(np.uint8), bitorder="little")
     indices = np.flatnonzero(bits.view(bool))
     return np.asarray(word_indices[is_used][indices >> 5] << 5 | indices & 31)
+
+
+def _expand_items(bitmaps: Bitmaps, items: NDArray[Any], default: int) -> NDArray[Any]:
+    """Return an element for each bit: the next of items if it is set, and otherwise default."""
+    is_set = np.unpackbits(np.ascontiguousarray(bitmaps).view(np.uint8), bitorder="little")
+    expanded = np.full(len(is_set), default, items.dtype)
+    expanded[is_set.view(bool)] = items
+    return expanded
 
 
 def _add_ranks(bitmaps: Bitmaps) -> Words:

@@ -13,6 +13,7 @@ Floats = NDArray[np.float64]
 MANTISSA_BITS, EXPONENT_BIAS = 9, 40
 # The exponent 63 is not used, so the codes from this one on are free.
 ESCAPE_CODE = 0xFE00
+UNUSED_CODE = 0x7FFF
 _EXPONENT_OFFSET = (1023 - EXPONENT_BIAS) << MANTISSA_BITS
 _OMITTED_BITS = 52 - MANTISSA_BITS
 _MAGNITUDES = ((np.arange(2**15) + _EXPONENT_OFFSET) << _OMITTED_BITS).view(np.float64)
