@@ -13,7 +13,17 @@ def create_table(block_counts, row_counts=25_000, first_key=0):
     keys = np.arange(first_key, first_key + len(rows), dtype=np.uint64)
     ones = np.ones(len(rows))
     return BlockTable(
-        len(rows), ones, keys, rows, 40 * rows, 150 * rows, ones, ones, ones, partitions
+        len(rows),
+        ones,
+        keys,
+        rows,
+        40 * rows,
+        150 * rows,
+        ones,
+        ones,
+        ones,
+        partitions,
+        np.full(len(rows), None),
     )
 
 

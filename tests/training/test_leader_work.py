@@ -33,7 +33,7 @@ def create_table(block_count):
     read_block_lists = AsyncMock(return_value=[blocks] * count)
 
     def run_callbacks():
-        with patch("dualgap.checkpoints.committed_state._read_block_lists", read_block_lists):
+        with patch("dualgap.checkpoints.committed_state.read_block_lists", read_block_lists):
             for _ in BlockTableCache(None)._create_table(plan).__await__():
                 yield len(blocks.blocks)
 

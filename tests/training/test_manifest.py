@@ -3,11 +3,13 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from dualgap.protocol.records import BlockList, BlockReference, Partition
+from dualgap.rows.decay import Decay
 from dualgap.rows.summary import merge_summaries
 from dualgap.storage.blob_client import BlobRange
 from dualgap.training.block_table import create_block_table, join_block_tables
 from dualgap.training.manifest import (
     Block,
+    Weighting,
     enumerate_blocks,
     replace_groups,
     select_groups,
@@ -81,12 +83,15 @@ def test_round_replaces_only_included_blocks(staged, expected_remainder):
 
 def test_joined_table_sends_blocks_with_their_scales_and_retirement():
     table = join_block_tables(
-        [create_block_table(create_blocks(key)) for key in "ab"], [2, 0.5], 1, True
+        [create_block_table(create_blocks(key)) for key in "ab"],
+        [Weighting(2), Weighting(0.5, Decay(7))],
+        1,
+        True,
     )
     first, *_, last = create_blocks("ab")
     content = msgpack.encode(table.get_encoded_blocks([0, 3]))
     assert msgpack.decode(content, type=list[Block]) == [
         replace(first, weight_scale=2.0, has_sampling_offset=True),
-        replace(last, weight_scale=0.5, is_retired=True, has_sampling_offset=True),
+        replace(last, weight_scale=0.5, is_retired=True, has_sampling_offset=True, decay=Decay(7)),
     ]
     assert table.get_current_table().partition_indices.tolist() == [0, 0]

@@ -65,8 +65,8 @@ async def read_plan_blocks(
 ) -> Iterator[list[Block]]:
     """Return an iterator that decodes one partition at a time, and the retired ones last."""
     partitions = plan.partitions + plan.retired_partitions
-    block_lists = await _read_block_lists(blobs, partitions)
-    scales = plan.weight_scales + plan.retired_weight_scales
+    block_lists = await read_block_lists(blobs, partitions)
+    weightings = plan.list_weightings()
     has_offset = plan.problem.has_sampling_offsets
 
     def decode_partitions() -> Iterator[list[Block]]:
@@ -74,15 +74,14 @@ async def read_plan_blocks(
         for position, block_list in enumerate(block_lists):
             partition, is_retired = partitions[position], position >= len(plan.partitions)
             identity, rate = partition.identity, partition.negative_sampling_rate
-            blocks = []
+            (scale, decay), blocks = weightings[position], []
             for index, reference in enumerate(block_list.blocks):
                 if (block_id := first_id + index) in selected_ids:
                     key = compute_block_key(identity, index, reference)
-                    blocks.append(
-                        Block(
-                            block_id, key, reference, rate, scales[position], is_retired, has_offset
-                        )
+                    block = Block(
+                        block_id, key, reference, rate, scale, is_retired, has_offset, decay
                     )
+                    blocks.append(block)
             yield blocks
             first_id += len(block_list.blocks)
 
@@ -139,12 +138,14 @@ async def read_dense_weights(blobs: BlobClient, problem: Problem, index: WeightI
     return select_dense_weights(problem, index.intercept, features, weights)
 
 
-async def read_blocks(blobs: BlobClient, partitions: Sequence[Partition]) -> list[Block]:
+async def read_blocks(
+    blobs: BlobClient, partitions: Sequence[Partition], min_interval: int | None = None
+) -> list[Block]:
     """Return the references of all blocks, indexed by block id."""
-    return enumerate_blocks(partitions, await _read_block_lists(blobs, partitions))
+    return enumerate_blocks(partitions, await read_block_lists(blobs, partitions), min_interval)
 
 
-async def _read_block_lists(
+async def read_block_lists(
     blobs: BlobClient, partitions: Sequence[Partition]
 ) -> Iterator[BlockList]:
     ranges = [create_whole_range(partition.block_list) for partition in partitions]

@@ -104,10 +104,12 @@ async def read_duals(
     """Return the duals of each block of groups by block id. blocks is indexed by block id."""
     links = [(group, location) for group in groups for location in group.chain]
     indices = await blobs.get_ranges([location for _, location in links], timeout)
-    selected: list[tuple[DualChunk, dict[int, int]]] = []
+    selected: list[tuple[DualChunk, dict[int, list[int]]]] = []
     ranges = []
     for (group, location), index in zip(links, indices, strict=True):
-        block_ids = {blocks[block_id].key: block_id for block_id in group.block_ids}
+        block_ids: dict[int, list[int]] = {}
+        for block_id in group.block_ids:  # A key may be both current and retired.
+            block_ids.setdefault(blocks[block_id].key, []).append(block_id)
         for chunk in msgspec.msgpack.decode(index, type=DualIndex).chunks:
             if not block_ids.keys().isdisjoint(chunk.block_keys):
                 selected.append((chunk, block_ids))
@@ -125,10 +127,11 @@ async def read_duals(
         for (chunk, block_ids), payload in zip(selected, payloads, strict=True):
             parts = np.split(decode_integers(payload), np.cumsum(chunk.row_counts[:-1]))
             for key, values in zip(chunk.block_keys, parts, strict=True):
-                if key in block_ids and chunk.is_snapshot:
-                    duals[block_ids[key]][:] = values
-                elif key in block_ids:
-                    duals[block_ids[key]] += values
+                for block_id in block_ids.get(key, ()):
+                    if chunk.is_snapshot:
+                        duals[block_id][:] = values
+                    else:
+                        duals[block_id] += values
         return duals
 
     return await run_blocking(sum_chunks)

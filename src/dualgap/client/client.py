@@ -31,6 +31,7 @@ from dualgap.protocol.import_decision import ImportResult, ImportRules, MissingA
 from dualgap.protocol.records import Dataset, Job, JobOptions, ModelRecord, Partition, Version
 from dualgap.runtime.fork_locks import delay_forks
 from dualgap.runtime.output_files import validate_model_suffix
+from dualgap.schema.durations import parse_duration
 from dualgap.schema.specification import (
     DEFAULT_LABEL_COLUMN,
     FeatureSpecification,
@@ -111,6 +112,7 @@ class Client:
         missing: MissingAction | None = None,
         overwrite: bool = False,
         append: bool = False,
+        window: str | None = None,
         dry_run: bool = False,
     ) -> ImportResult:
         """Run `dualgap import`: add the files whose rows dataset lacks, all in one commit.
@@ -118,15 +120,17 @@ class Client:
         expected_partitions, the dataset's final size, only affects the size of blocks. With
         on_workers, files are paths in the workers' import directories. A refusal by the rules for
         replace, missing, overwrite and append raises ConflictError, and changes nothing.
+        window, such as "168h", lets the older rows of a dataset with a time_column expire.
         """
         if missing and not (on_workers and replace):
             raise InvalidInputError("--missing requires --on-workers and --replace")
         connection, paths = self._connection, list_locations(files)
+        window_seconds = None if window is None else parse_duration("--window", window)
         options = ImportOptions(
             negative_sampling_rate,
             expected_partitions,
             read_options.max_invalid_rows,
-            ImportRules(replace, missing, overwrite, append),
+            ImportRules(replace, missing, overwrite, append, window_seconds),
             dry_run,
         )
         with delay_forks():
@@ -134,13 +138,16 @@ class Client:
 
         local_files, worker_files = LocalFiles(read_options), WorkerFiles(connection, paths)
 
-        async def list_sources(specification: FeatureSpecification | None) -> Listing:
+        async def list_sources(
+            specification: FeatureSpecification | None, expired_keys: frozenset[int]
+        ) -> Listing:
             specification = specification or read_options.dataset_specification
             file_options = structs.replace(read_options, dataset_specification=specification)
             if on_workers:
-                return await worker_files.list_sources(file_options)
-            await local_files.describe_files(paths, file_options)
-            return Listing(local_files.create_sources(connection.blobs))
+                return await worker_files.list_sources(file_options, expired_keys)
+            await local_files.describe_files(paths, file_options, expired_keys)
+            sources = local_files.create_sources(connection.blobs)
+            return Listing(sources, expired_keys=local_files.omitted_keys)
 
         try:
             return self._run_coroutine(import_sources(connection, dataset, list_sources, options))

@@ -159,6 +159,9 @@ class Operations:
             raise NotFoundError(f"partitions of {owner} were deleted during the import")
         ordered = tuple(partitions[identity] for identity in identities)
         updated = replace(dataset.extend_specification(specification), partitions=ordered)
+        if request.expiry:
+            min_interval, expired_files = request.expiry
+            updated = replace(updated, min_interval=min_interval, expired_files=expired_files)
         if updated != dataset:
             await self._store_dataset(request, updated, request.write_sequence)
         else:
@@ -233,7 +236,8 @@ class Operations:
             )
             holdout = await self._reader.read_dataset(root, name)
             validate_dataset(name, holdout, specification, options.loss)
-            weight_sum = await run_blocking(compute_weight_sum, options, datasets)
+            intervals = await self._term.read_interval_summaries(datasets.values())
+            weight_sum = await run_blocking(compute_weight_sum, options, datasets, intervals)
             candidates = list_candidates(options, weight_sum)
             first_options = get_candidate_options(options, candidates[0])
             held_datasets = {key: root.datasets[key] for key in (*datasets, name)}

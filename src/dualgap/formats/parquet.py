@@ -43,11 +43,13 @@ from dualgap.formats.tables.cells import combine_chunks, convert_numbers, conver
 from dualgap.formats.tables.columns import (
     TableSchema,
     list_used_columns,
+    resolve_event_time,
     resolve_offset_column,
     validate_column_count,
 )
 from dualgap.formats.tables.kinds import ColumnKind
 from dualgap.formats.tables.table_source import TableSource, encode_groups
+from dualgap.formats.tables.times import convert_times
 from dualgap.rows.normalization import find_row
 from dualgap.schema.column_types import nest_type
 from dualgap.schema.limits import MAX_FEATURE_COUNT
@@ -360,6 +362,12 @@ class SparseParquetSource(ParquetSource, IndexedSource):
 
         schema = TableSchema(self._names, (), True)
         offset_column = resolve_offset_column(schema, request)
+        partitioned = schema.add_partition_columns(request)
+        event_time = resolve_event_time(partitioned, request)
+        time_columns = event_time.columns if event_time else ()
+        self._time_directories = {
+            name: text for name, text in partitioned.constants.items() if name in time_columns
+        }
         references = {"--group-by": request.group_column}
         if request.needs_labels:
             defaults, options = self._get_default_targets(), request.options
@@ -373,16 +381,19 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         self._number_columns = label_column, weight_column, offset_column
         targets = TargetColumns(label_column, weight_column) if label_column else msgspec.UNSET
         self.specification = msgspec.structs.replace(
-            self.specification, offset_column=offset_column, target_columns=targets
+            self.specification,
+            offset_column=offset_column,
+            target_columns=targets,
+            event_time=event_time,
         )
-        self.row_parameters = {
+        self.row_parameters = self._time_directories | {
             key: name for key, name in names.items() if name != DEFAULT_LABEL_COLUMN
         }
         if vector_column and sum(map(_is_vector, arrow_schema.types)) > 1:
             self.row_parameters["vector_column"] = vector_column
         self.alternative_parameters = self._list_alternative_parameters()
         entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
-        used = *entry_columns, *self._number_columns, self._group_column
+        used = *entry_columns, *self._number_columns, self._group_column, *time_columns
         self._used_names = [name for name in self._names if name in used]
 
     def find_label_ranges(self) -> dict[str, tuple[float, float]]:
@@ -484,8 +495,13 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         batch = self.create_batch(
             offsets, indices.to_numpy(), values, labels, weights, base_margins
         )
+        rows, directories = batch.rows, self._time_directories
+        if event_time := self.specification.event_time:
+            constants = {name: pa.repeat(text, len(lengths)) for name, text in directories.items()}
+            times = convert_times({**columns, **constants}, event_time, directories, weights)
+            rows = dataclasses.replace(rows, times=times)
         return dataclasses.replace(
-            batch, groups=encode_groups(columns, self._group_column, weights)
+            batch, rows=rows, groups=encode_groups(columns, self._group_column, weights)
         )
 
 

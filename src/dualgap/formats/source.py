@@ -22,7 +22,7 @@ from dualgap.schema.specification import (
     StatedRoles,
 )
 
-LABEL_OPTIONS = ("label_column", "weight_column", "offset_column")
+LABEL_OPTIONS = ("label_column", "weight_column", "offset_column", "time_column", "time_resolution")
 HASHING_OPTIONS = (
     "feature_columns",
     "numeric_columns",

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
+import xxhash
 
 from dualgap.protocol.duplicates import require_same_sampling_rate
 from dualgap.protocol.records import Partition
@@ -29,6 +30,14 @@ class SourceFile(msgspec.Struct, frozen=True):
     name: str
     byte_count: int
     fingerprint: Digest
+
+    def compute_key(self) -> int:
+        return compute_file_key(f"{self.fingerprint}/{self.name}")
+
+
+def compute_file_key(text: str) -> int:
+    """Return a key of Dataset.expired_files, for a content digest or for a file's fingerprint."""
+    return xxhash.xxh3_64_intdigest(text.encode())
 
 
 class ColumnChoice(msgspec.Struct, frozen=True):

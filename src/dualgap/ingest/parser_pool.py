@@ -33,8 +33,8 @@ class ListFiles(Request[dict[bytes, FileState]], frozen=True, tag=True):
     paths: list[bytes]
 
 
-class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, tag=True):
-    """There is no reply for a file among skipped_files.
+class DescribeFiles(Request[tuple[SourceFile, SourceDescription | None]], frozen=True, tag=True):
+    """There is no reply for a file among skipped_files, and no description for expired_keys.
 
     A file is refused unless it is still that of its entry in listed_states.
     """
@@ -44,6 +44,7 @@ class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, 
     thread_count: int
     skipped_files: frozenset[SourceFile] = frozenset()
     listed_states: dict[bytes, FileState] = msgspec.field(default_factory=dict)
+    expired_keys: frozenset[int] = frozenset()
 
 
 class ParseResult(NamedTuple):

@@ -66,11 +66,13 @@ def _compute_replies(
             states = {file: state for found in listing for file, state in found.items()}
             files = select_distinct_files(states)
             yield {os.fsencode(format_location(file)): states[file] for file in files}
-        case DescribeFiles(paths, options, thread_count, skipped_files, expected):
+        case DescribeFiles(paths, options, thread_count, skipped_files, expected, expired_keys):
             for name in paths:
                 path = parse_location(os.fsdecode(name))
                 file = inspect_file(path, format_location(path))
-                if file not in skipped_files:
+                if file.compute_key() in expired_keys:
+                    yield file, None
+                elif file not in skipped_files:
                     yield file, describe_file(path, str(path), options, thread_count)
                 if name in expected:
                     require_unmoved(path, expected[name])

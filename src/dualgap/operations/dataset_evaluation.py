@@ -59,7 +59,7 @@ async def evaluate_dataset(
         raise UnavailableError("the cluster has no live worker")
     index = await read_weight_index(blobs, version)
     validate_dataset(name, dataset, index.specification, index.objective.loss)
-    blocks = await read_blocks(blobs, dataset.partitions)
+    blocks = await read_blocks(blobs, dataset.partitions, dataset.min_interval)
     split_size = max(
         math.ceil(sum(map(measure_block, blocks)) / len(workers)),
         MIN_SPLIT_SIZE_PER_WEIGHT * await estimate_weight_count(blobs, version),

@@ -177,6 +177,7 @@ class AddPartitions(Change[None], frozen=True):
     New blobs were put with write_sequence.
 
     With identities, the dataset then has only those partitions, in that order.
+    With expiry, it then has that min_interval and those expired_files.
     """
 
     dataset: str
@@ -184,6 +185,7 @@ class AddPartitions(Change[None], frozen=True):
     partitions: tuple[Partition, ...]
     write_sequence: int = msgspec.field(name="stamp")
     identities: tuple[str, ...] | None = None
+    expiry: tuple[int | None, dict[int, int]] | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("dataset", self.dataset), ("import", self.dataset)]

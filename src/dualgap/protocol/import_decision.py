@@ -14,20 +14,28 @@ from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol.duplicates import find_overlap, get_rows_key, require_same_sampling_rate
+from dualgap.protocol.intervals import count_interval_rows, find_newest_interval, is_expired
 from dualgap.protocol.records import Partition
+from dualgap.schema.durations import format_interval
 
 MissingAction = Literal["keep", "delete"]
 MAX_PRINTED_NAME_COUNT = 10
+# A longer gap in the logs is less likely than a file from a machine with a wrong clock.
+MAX_WINDOW_STEP_SECONDS = 30 * 86_400
 
 
 @dataclass(frozen=True)
 class ImportRules:
-    """The options of `dualgap import` that decide about stored partitions."""
+    """The options of `dualgap import` that decide about stored partitions.
+
+    window is in seconds.
+    """
 
     replace: bool = False
     missing: MissingAction | None = None
     overwrite: bool = False
     append: bool = False
+    window: int | None = None
 
     def __post_init__(self) -> None:
         if self.missing not in (None, "keep", "delete"):
@@ -47,6 +55,9 @@ class ImportResult:
     distinct_feature_count estimates how many features occur in the dataset. With hashed columns,
     collision_rate estimates the fraction of the keys that share their index with another key.
     absent_columns counts the added files that lack each of --feature-columns.
+
+    Intervals that start before min_interval have expired. deleted includes the partitions that have
+    no later one, and expired_file_count counts the listed files that have none.
     """
 
     partitions: tuple[Partition, ...]
@@ -58,6 +69,8 @@ class ImportResult:
     distinct_feature_count: int = 0
     collision_rate: float | None = None
     absent_columns: Mapping[str, int] = field(default_factory=dict)
+    min_interval: int | None = None
+    expired_file_count: int = 0
 
     @property
     def others(self) -> tuple[Partition, ...]:
@@ -80,13 +93,15 @@ def decide_import(
     named_paths: Collection[str],
     rules: ImportRules,
     earlier_versions: Iterable[Mapping[str, Partition]] = (),
+    min_interval: int | None = None,
+    time_resolution: int = 1,
 ) -> ImportResult:
     """Return the result of importing files, or raise ConflictError.
 
     files has a partition for each listed file, in order and with the listed paths. The second
     partition of each pair in prefixes starts with the rows of the first. named_paths are the
     arguments of --on-workers. Each of earlier_versions has the new files by identity, as they are
-    read with the fewer columns of some stored partitions.
+    read with the fewer columns of some stored partitions. min_interval is the dataset's.
     """
     relations = _RowRelations([*stored, *files], prefixes)
     listed = _merge_copies(files, relations)
@@ -107,8 +122,7 @@ def decide_import(
                 successors[part.identity] = superset
         elif not rules.replace or (rules.missing != "delete" and is_inside(part, named_paths)):
             kept[part.identity] = part
-    if rules.replace and kept and rules.missing is None:
-        raise ConflictError(_describe_missing(list(kept.values()), path_index))
+    missing = list(kept.values()) if rules.replace and rules.missing is None else []
 
     # A file adds nothing if a partition that stays has its rows.
     supersets = {key: relations.find_superset(part, kept) for key, part in listed.items()}
@@ -134,7 +148,13 @@ def decide_import(
     if not rules.replace or rules.missing == "keep":
         order = [successors.get(part.identity, part.identity) for part in earlier] + order
     else:
-        by_identity = {key: replace(listed[key], has_alphabetical_order=False) for key in order}
+        by_identity |= {key: replace(listed[key], has_alphabetical_order=False) for key in order}
+    min_interval = _move_window(stored, by_identity.values(), rules, min_interval, time_resolution)
+    if missing := [part for part in missing if not is_expired(part, min_interval)]:
+        raise ConflictError(_describe_missing(missing, path_index))
+    by_identity = {
+        key: part for key, part in by_identity.items() if not is_expired(part, min_interval)
+    }
     partitions = tuple(by_identity[key] for key in dict.fromkeys(order) if key in by_identity)
 
     stored_identities = {part.identity for part in stored}
@@ -143,12 +163,39 @@ def decide_import(
         partitions,
         added=tuple(part for part in partitions if part.identity not in stored_identities),
         skipped=tuple(part for part in partitions if part.identity in skipped),
-        missing=tuple(kept.values()) if rules.replace else (),
+        missing=tuple(kept[key] for key in kept if rules.replace and key in by_identity),
         deleted=tuple(part for part in stored if part.identity not in by_identity),
+        min_interval=min_interval,
+        expired_file_count=sum(is_expired(file, min_interval) for file in files),
     )
     for versions in ({}, *earlier_versions):
         _refuse_shared_rows(result, set(successors.values()), versions)
     return result
+
+
+def _move_window(
+    stored: Sequence[Partition],
+    partitions: Collection[Partition],
+    rules: ImportRules,
+    min_interval: int | None,
+    resolution: int,
+) -> int | None:
+    """Return the min_interval of a dataset that has partitions after the import."""
+    if rules.window is None:
+        return None if rules.replace and rules.missing != "keep" else min_interval
+    counts = count_interval_rows(partitions, min_interval) or count_interval_rows(partitions, None)
+    if (newest := find_newest_interval(counts)) is None:
+        return None
+    previous = find_newest_interval(count_interval_rows(stored, min_interval))
+    max_step = max(rules.window, MAX_WINDOW_STEP_SECONDS)
+    if not rules.replace and previous is not None and newest - previous > max_step:
+        name = next(part.name for part in partitions if newest in dict(part.interval_row_counts))
+        raise ConflictError(
+            f"{name}: {counts[newest]} rows of {format_interval(newest)} would move --window from "
+            f"{format_interval(previous)} past every stored row; omit the files whose times are "
+            "wrong, or pass --replace if they are right"
+        )
+    return newest - (rules.window - 1) // resolution * resolution
 
 
 def is_inside(partition: Partition, named_paths: Collection[str]) -> bool:

@@ -32,14 +32,12 @@ class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
 
     row_digests has the digest of all rows up to the end of each block. It is empty before 0.4.0.
     dictionary is that of all blocks, and empty for blocks of formats 1 and 3.
-    If the rows have times, interval_ranges has the first and the last interval of each block.
-    If they have several intervals, interval_summaries has one summary for each, ascending.
+    If the rows have several intervals, interval_summaries has one summary for each, ascending.
     """
 
     blocks: tuple[BlockReference, ...]
     row_digests: tuple[int, ...] = ()
     dictionary: Digest = ""
-    interval_ranges: tuple[tuple[int, int], ...] = ()
     interval_summaries: tuple[RowSummary, ...] = ()
 
 
@@ -118,8 +116,9 @@ class Dataset(msgspec.Struct, frozen=True):
     earlier_specifications has, by options_digest, those of the partitions that were stored before
     the dataset gained a column or a cross.
 
-    time_resolution is the length of an interval in seconds, or 0 if the rows have no times.
-    Intervals that start before min_interval have expired.
+    Intervals that start before min_interval have expired, and every partition has a later one.
+    expired_files has the last interval of files without a later one, by the keys of
+    compute_file_key, so that an import need not read them again.
     """
 
     record_version: ClassVar[int] = 3
@@ -127,8 +126,8 @@ class Dataset(msgspec.Struct, frozen=True):
     partitions: tuple[Partition, ...]
     used_selectors: dict[str, tuple[str, ...]] = {}
     earlier_specifications: dict[str, FeatureSpecification] = {}
-    time_resolution: int = 0
     min_interval: int | None = None
+    expired_files: dict[int, int] = {}
 
     def get_specification(self, partition: Partition) -> FeatureSpecification:
         """Return one with the columns and crosses that partition was read with."""
@@ -150,15 +149,16 @@ class Dataset(msgspec.Struct, frozen=True):
             (part.identity, part.summary.row_count, part.feature_count, part.negative_sampling_rate)
             for part in self.partitions
         ]
-        return compute_digest(msgspec.json.encode(keys))
+        window = [] if self.min_interval is None else [self.min_interval]
+        return compute_digest(msgspec.json.encode([*keys, *window]))
 
 
 class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """What a user submits; also the JSON body of POST /v1/jobs. A penalty may be "10/n".
 
-    A gap of None is that of default_gap.py. half_life is a number of partitions. The paths are
-    lists of penalties in place of l1 and l2. Defaults are not stored, so they must never change;
-    in return, the previous release can read a job that uses no new option.
+    A gap of None is that of default_gap.py. half_life is a duration such as "72h", or a number of
+    partitions. The paths are lists of penalties in place of l1 and l2. Defaults are not stored, so
+    they must never change; in return, the previous release can read a job that uses no new option.
     """
 
     job_id: str
@@ -175,7 +175,7 @@ class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     method: Literal["anchored", "cocoa+"] = "anchored"
     warm_start: bool = False
     expected_partitions: int | None = None
-    half_life: float | None = None
+    half_life: str | float | None = None
     priority: int = 0
     l1_path: tuple[str | float, ...] = ()
     l2_path: tuple[str | float, ...] = ()

@@ -10,6 +10,7 @@ import msgspec
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.candidates import list_candidates
 from dualgap.protocol.records import JobOptions
+from dualgap.schema.durations import parse_duration
 from dualgap.schema.limits import MAX_FEATURE_COUNT
 
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+=@-]{0,127}")
@@ -43,7 +44,9 @@ def validate_options(options: JobOptions) -> None:
         raise InvalidInputError(f"priority={options.priority} is not a 64-bit integer")
     for name in ("gap", "timeout", "half_life"):
         value = getattr(options, name)
-        if value is not None and not 0 < value < math.inf:
+        if isinstance(value, str):
+            parse_duration(name, value)
+        elif value is not None and not 0 < value < math.inf:
             raise InvalidInputError(f"{name}={value} must be positive and finite")
     for name in ("l1", "l2"):
         _require_one_penalty(name, getattr(options, name), getattr(options, f"{name}_path"))

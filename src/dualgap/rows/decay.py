@@ -16,19 +16,18 @@ NO_MIN_INTERVAL = -(2**63)
 class Decay(NamedTuple):
     """Intervals are their starts in seconds since 1970. Those below min_interval have expired.
 
-    The factor is 1 at origin, and doubles every half_life seconds up to newest_interval.
+    The factor is 1 from newest_interval on, and halves for every half_life seconds before it.
     A half_life of 0 means that it is constant.
     """
 
     min_interval: int = NO_MIN_INTERVAL
-    half_life: float = 0.0
-    origin: int = 0
+    half_life: int = 0
     newest_interval: int = 0
 
     def compute_factor(self, interval: int) -> float:
         if interval < self.min_interval:
             return 0.0
-        seconds = min(interval, self.newest_interval) - self.origin
+        seconds = min(0, interval - self.newest_interval)
         return _raise_two(max(MIN_EXPONENT, seconds / self.half_life)) if self.half_life else 1.0
 
     def compute_factors(self, intervals: Iterable[int]) -> NDArray[np.float64]:

@@ -17,7 +17,7 @@ GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)
 WINDOW_POWER = np.uint64(pow(int(GOLDEN_RATIO), WINDOW_RUN_COUNT, 2**64))
 ONE_BITS = np.float64(1).view(np.uint64)
 # A feature's key is its index. Other fields of a row have negative keys.
-LABEL_KEY, WEIGHT_KEY, OFFSET_KEY = -1, -2, -3
+LABEL_KEY, WEIGHT_KEY, OFFSET_KEY, TIME_KEY = -1, -2, -3, -4
 
 
 @compile_inline_kernel
@@ -50,6 +50,7 @@ def hash_rows(
     labels: NDArray[np.float64],
     weights: NDArray[np.float64],
     base_margins: NDArray[np.float64],
+    time_bits: Hashes,
     rounded_bit_count: int,
 ) -> tuple[Hashes, Hashes]:
     """Return the hash of each row, and that of its features alone."""
@@ -67,6 +68,8 @@ def hash_rows(
         total += _hash_number(WEIGHT_KEY, weights[row], 1.0)
         if len(base_margins):
             total += _hash_number(OFFSET_KEY, base_margins[row], 0.0)
+        if len(time_bits):
+            total += _hash_field(TIME_KEY, time_bits[row])
         row_hashes[row] = _mix_bits(total + GOLDEN_RATIO)
     return row_hashes, feature_hashes
 

@@ -35,7 +35,7 @@ ROUNDED_LOGARITHM_BIT_COUNT = 20
 
 
 class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """feature_digest omits the order, labels, weights and offsets of the rows.
+    """feature_digest omits the order, labels, weights, offsets and times of the rows.
 
     column_digest hashes the names of the label and weight columns. head_digests hash the first
     MIN_DISTINCT_COUNT distinct rows and the first window, as far as they exist. anchors has
@@ -105,7 +105,8 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
     base_margins = np.empty(0) if rows.base_margins is None else rows.base_margins
     arrays: list[NDArray[Any]] = [rows.binary_offsets, rows.binary_indices, rows.valued_offsets]
     arrays += rows.valued_indices, rows.values.view(np.uint64)
-    arrays += rows.labels, rows.weights, base_margins
+    times = np.empty(0, np.int64) if rows.times is None else rows.times
+    arrays += rows.labels, rows.weights, base_margins, times.view(np.uint64)
     row_hashes, feature_hashes = kernels.hash_rows(
         *map(_view_read_only, arrays), ROUNDED_LOGARITHM_BIT_COUNT if depends_on_cpu else 0
     )

@@ -6,6 +6,7 @@ from typing import Any, Literal
 import msgspec
 
 from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.schema.durations import format_duration, parse_duration
 from dualgap.schema.limits import MAX_FEATURE_COUNT
 
 FileFormat = Literal["libsvm", "npz", "parquet", "csv"]
@@ -62,6 +63,17 @@ class TargetColumns(msgspec.Struct, frozen=True):
     weight_column: str | None
 
 
+class EventTime(msgspec.Struct, frozen=True):
+    """columns has one name, or those of the parts of a date and time. resolution is in seconds."""
+
+    columns: tuple[str, ...]
+    resolution: int
+
+    def format_options(self) -> str:
+        resolution = format_duration(self.resolution)
+        return f"--time-column {','.join(self.columns)} --time-resolution {resolution}"
+
+
 class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     """Decides the meaning of a feature index, and the column that holds base margins.
 
@@ -74,6 +86,8 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
 
     has_optional_columns is set by --feature-columns: a file may lack a feature's column, its other
     columns are ignored, and a later import may add columns and crosses.
+
+    event_time is that of all rows of a dataset. It decides no margin, so scoring ignores it.
     """
 
     index_base: int = 0
@@ -86,6 +100,7 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     column_types: ColumnTypes | msgspec.UnsetType = msgspec.UNSET
     has_backslash_escapes: bool | msgspec.UnsetType = msgspec.UNSET
     has_optional_columns: bool | msgspec.UnsetType = msgspec.UNSET
+    event_time: EventTime | msgspec.UnsetType = msgspec.UNSET
 
     def get_column_types(self) -> dict[str, str]:
         return dict(self.column_types or ())
@@ -109,6 +124,7 @@ class ReadOptions(msgspec.Struct, frozen=True):
 
     feature_count bounds the indices of LIBSVM and .npz files, and is the hash modulus for tables.
     Columns are given by name, by 0-based position, or as an inclusive range FIRST-LAST of either.
+    time_resolution has a unit, as in "15m".
     """
 
     index_base: int | None = None
@@ -134,9 +150,11 @@ class ReadOptions(msgspec.Struct, frozen=True):
     inferred_types: ColumnTypes | None = None
     string_columns: tuple[str, ...] = ()
     feature_columns: tuple[str, ...] = ()
+    time_column: str | None = None
+    time_resolution: str | None = None
 
     def __post_init__(self) -> None:
-        for name in ("label_column", "weight_column", "offset_column"):
+        for name in ("label_column", "weight_column", "offset_column", "time_column"):
             if (reference := getattr(self, name)) is not None:
                 msgspec.structs.force_setattr(self, name, str(reference))
         for role in ("feature", "numeric", "categorical", "string", "ignore"):
@@ -149,6 +167,8 @@ class ReadOptions(msgspec.Struct, frozen=True):
             raise InvalidInputError(
                 f"--features {self.feature_count} is not in [1, {MAX_FEATURE_COUNT}]"
             )
+        if self.time_resolution is not None:
+            parse_duration("--time-resolution", self.time_resolution)
         if self.max_invalid_rows < 0:
             raise InvalidInputError(f"--max-invalid-rows {self.max_invalid_rows} is negative")
         if self.delimiter is not None and (
@@ -185,6 +205,7 @@ def merge_specifications(
             column_types=sort_column_types(merged.get_column_types() | other.get_column_types()),
             has_backslash_escapes=other.has_backslash_escapes or merged.has_backslash_escapes,
             has_optional_columns=other.has_optional_columns or merged.has_optional_columns,
+            event_time=merged.event_time or other.event_time,
         )
     return merged
 

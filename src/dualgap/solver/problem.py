@@ -221,10 +221,14 @@ def create_problem(
     shard_count: int,
     previous: Problem | None = None,
     class_labels: tuple[float, float] | None = None,
+    weight_headroom: float = HEADROOM,
+    dual_factor: float = 1.0,
 ) -> Problem:
     """Validate a job's settings. previous is the problem whose duals a warm start inherits.
 
     A classification needs class_labels unless summary has the weights of the stored rows.
+    The weights of later warm starts may grow weight_headroom-fold before their sums overflow.
+    dual_factor is the ratio of the rows' weights to those that they had in previous.
     """
     _validate_settings(method, target_gap, summary, feature_count)
     class_labels = class_labels or find_class_labels(objective, summary)
@@ -249,15 +253,17 @@ def create_problem(
     max_values = _bound_values(summary, dense_features, objective.fit_intercept)
     column_count = max(1, estimate_column_count([summary]))
     tolerance = _choose_column_tolerance(objective, target_gap, constant_loss, column_count)
-    scales = _choose_scales(summary, max_dual, max_values, tolerance)
+    scales = _choose_scales(summary, max_dual, max_values, tolerance, weight_headroom)
     keeps_sums = (
         previous is not None
+        and dual_factor == 1
         and (previous.class_labels, previous.dense_features) == (class_labels, dense_features)
         and (previous.shard_count, len(previous.scales.dense)) == (shard_count, len(scales.dense))
         and _are_scales_usable(previous.scales, scales, summary, max_values)
     )
     if previous is not None and keeps_sums:
         scales = previous.scales
+    dual_factor *= previous.scales.dual_unit / scales.dual_unit if previous else 1.0
     solution_norms, tolerance_fraction = None, _TOLERANCE_FRACTION
     if class_labels is None and max(max_values[1:], default=0) > _MIN_TOLERANCE_VALUE:
         max_residual = max_dual / _MAX_RESIDUAL_RATIO
@@ -283,7 +289,7 @@ def create_problem(
         dense_features=dense_features,
         scales=scales,
         is_warm=previous is not None,
-        inherited_dual_factor=previous.scales.dual_unit / scales.dual_unit if previous else 1.0,
+        inherited_dual_factor=dual_factor,
         keeps_sums=keeps_sums,
         has_residual_labels=class_labels is None,
         constant_loss_with_offsets=constant_loss_with_offsets,
@@ -390,11 +396,11 @@ def _choose_column_tolerance(
 
 
 def _choose_scales(
-    summary: RowSummary, max_dual: float, max_values: list[float], tolerance: float
+    summary: RowSummary, max_dual: float, max_values: list[float], tolerance: float, headroom: float
 ) -> Scales:
     row_count = summary.row_count
     limit = min(MAX_SUM / summary.weight_sum, MAX_DUAL / summary.max_weight)
-    limit_scale = floor_to_power_of_two(limit / HEADROOM)
+    limit_scale = floor_to_power_of_two(limit / headroom)
     dual_unit = floor_to_power_of_two(max_dual) / limit_scale
     # Products with integer values stay exact, which keeps their updates short.
     tolerance = min(tolerance * summary.weight_sum / dual_unit, 2.0 * row_count)

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from dualgap.training.manifest import Block, DualGroup
+from dualgap.training.manifest import Block, DualGroup, Weighting
 
 ABSENT_BLOCK = -1
 
@@ -33,6 +33,7 @@ class BlockTable:
     weight_scales: NDArray[np.float64]
     has_sampling_offsets: NDArray[np.bool_]
     partition_indices: NDArray[np.int64]
+    decays: NDArray[np.object_]
 
     def __len__(self) -> int:
         return len(self.keys)
@@ -42,8 +43,8 @@ class BlockTable:
         ids = np.array(block_ids, np.int64)
         columns = self.keys, self.references, self.sampling_rates, self.weight_scales
         is_retired = (ids >= self.current_count).tolist()
-        flags = is_retired, self.has_sampling_offsets[ids].tolist()
-        return tuple(map(Block, block_ids, *(item[ids].tolist() for item in columns), *flags))
+        others = is_retired, self.has_sampling_offsets[ids].tolist(), self.decays[ids].tolist()
+        return tuple(map(Block, block_ids, *(item[ids].tolist() for item in columns), *others))
 
     def list_columns(self) -> list[NDArray[Any]]:
         return [getattr(self, field.name) for field in dataclasses.fields(self)[1:]]
@@ -54,10 +55,15 @@ class BlockTable:
         """Renumber the groups of a job on previous. New blocks form a group without duals."""
         block_ids = self.find_blocks(previous.keys)
         is_new = np.ones(len(self), bool)
+        # A block whose factors have changed is both current and retired.
+        retired_ids = np.full(len(self) + 1, ABSENT_BLOCK)
+        first_ids = self.find_blocks(self.keys[self.current_count :])
+        retired_ids[first_ids] = np.arange(self.current_count, len(self))
         inherited = []
         for group in groups:
             members = block_ids.take(group.block_ids)
-            members = np.sort(members[members != ABSENT_BLOCK])
+            members = np.union1d(members, retired_ids[members])
+            members = members[members != ABSENT_BLOCK]
             is_new[members] = False
             inherited.append(replace(group, block_ids=tuple(members.tolist())))
         inherited.append(DualGroup("", (), tuple(np.flatnonzero(is_new).tolist())))
@@ -74,7 +80,7 @@ class BlockTable:
         )
 
     def find_blocks(self, keys: NDArray[np.uint64]) -> NDArray[np.int64]:
-        """Return the id of the block with each key, or ABSENT_BLOCK."""
+        """Return the id of the first block with each key, or ABSENT_BLOCK."""
         order, sorted_keys = self._key_index
         indices = np.empty(len(keys), np.int64)
         key_order = np.argsort(keys)  # Searches in ascending order cause fewer cache misses.
@@ -83,7 +89,7 @@ class BlockTable:
 
     @cached_property
     def _key_index(self) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
-        order = np.argsort(self.keys)
+        order = np.argsort(self.keys, kind="stable")
         return order, self.keys[order]
 
 
@@ -102,12 +108,13 @@ def create_block_table(blocks: Sequence[Block]) -> BlockTable:
         np.ones(len(blocks)),
         np.ones(len(blocks), bool),
         np.zeros(len(blocks), np.int64),
+        np.full(len(blocks), None),
     )
 
 
 def join_block_tables(
     tables: Sequence[BlockTable],
-    weight_scales: Sequence[float],
+    weightings: Sequence[Weighting],
     current_table_count: int,
     has_sampling_offsets: bool,
 ) -> BlockTable:
@@ -116,7 +123,8 @@ def join_block_tables(
     columns = zip(*(table.list_columns() for table in tables), strict=True)
     return dataclasses.replace(
         BlockTable(sum(counts[:current_table_count]), *map(np.concatenate, columns)),
-        weight_scales=np.repeat(np.array(weight_scales, np.float64), counts),
+        weight_scales=np.repeat(np.array([item.scale for item in weightings], np.float64), counts),
+        decays=np.repeat(np.fromiter((item.decay for item in weightings), object), counts),
         has_sampling_offsets=np.full(sum(counts), has_sampling_offsets),
         partition_indices=np.repeat(np.arange(len(counts)), counts),
     )

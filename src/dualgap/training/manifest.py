@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
-from typing import ClassVar
+from typing import ClassVar, NamedTuple
 
 import msgspec
 import numpy as np
@@ -11,6 +11,7 @@ import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from dualgap.protocol.intervals import count_expired_rows
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.rows.decay import Decay
 from dualgap.schema.specification import FeatureSpecification
@@ -27,11 +28,27 @@ ShardParts = tuple[Digest, ...]
 MANIFEST_VERSION = 2
 
 
+class Weighting(NamedTuple):
+    """Multiplies the weights of a partition's rows."""
+
+    scale: float
+    decay: Decay | None = None
+
+    def list_factors(self, partition: Partition) -> list[float]:
+        """Return one for each interval of partition, or a single one if it has no times."""
+        decay = self.decay or Decay()
+        intervals = partition.interval_row_counts
+        return [self.scale * decay.compute_factor(start) for start, _ in intervals] or [self.scale]
+
+
 class Plan(msgspec.Struct, frozen=True):
     """Blob: what a job fixes at submission. weight_scales multiplies each partition's weights.
 
     A warm start with problem.keeps_sums subtracts retired_partitions from the previous job's sums.
     Any other begins at the WeightIndex starting_weights, and may inherit that job's duals.
+
+    decays has further factors, by index into partitions + retired_partitions. A partition whose
+    factors have changed is in both.
     """
 
     record_version: ClassVar[int] = 2
@@ -44,9 +61,21 @@ class Plan(msgspec.Struct, frozen=True):
     retired_weight_scales: tuple[float, ...] = ()
     starting_weights: Digest | None = None
     inherits_duals: bool = False
+    decays: tuple[tuple[int, Decay], ...] = ()
+
+    def list_weightings(self) -> list[Weighting]:
+        """Return those of partitions + retired_partitions."""
+        decays, scales = dict(self.decays), self.weight_scales + self.retired_weight_scales
+        return [Weighting(scale, decays.get(index)) for index, scale in enumerate(scales)]
 
     def remove_retired_partitions(self) -> "Plan":
-        return replace(self, retired_partitions=(), retired_weight_scales=())
+        decays = tuple(item for item in self.decays if item[0] < len(self.partitions))
+        return replace(self, retired_partitions=(), retired_weight_scales=(), decays=decays)
+
+
+def find_max_factor(partitions: Sequence[Partition], weightings: Sequence[Weighting]) -> float:
+    """Return the factor that users see as 1."""
+    return max(map(max, map(Weighting.list_factors, weightings, partitions)))
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -122,14 +151,20 @@ class Manifest(msgspec.Struct, frozen=True):
 def create_weight_index(plan: Plan, manifest: Manifest) -> WeightIndex:
     problem = plan.problem
     intercept, dense_weights = get_dense_model(problem, manifest.solver)
+    weightings = plan.list_weightings()
+    expired_row_count = sum(
+        count_expired_rows(partition, decay.min_interval)
+        for partition, (_, decay) in zip(plan.partitions, weightings, strict=False)
+        if decay
+    )
     return WeightIndex(
         feature_count=problem.feature_count,
         intercept=intercept,
         parts=tuple(parts[WEIGHTS_PART] for parts in manifest.shards),
         objective=problem.objective,
         specification=plan.specification,
-        row_count=problem.row_count,
-        weight_sum=problem.weight_sum / max(plan.weight_scales),
+        row_count=problem.row_count - expired_row_count,
+        weight_sum=problem.weight_sum / find_max_factor(plan.partitions, weightings),
         class_labels=problem.class_labels,
         extra_weights=tuple(dense_weights),
     )
@@ -140,14 +175,18 @@ def compute_block_key(identity: str, index: int, reference: BlockReference) -> i
 
 
 def enumerate_blocks(
-    partitions: Iterable[Partition], block_lists: Iterable[BlockList], first_block_id: int = 0
+    partitions: Iterable[Partition],
+    block_lists: Iterable[BlockList],
+    min_interval: int | None = None,
 ) -> list[Block]:
     blocks: list[Block] = []
     for partition, block_list in zip(partitions, block_lists, strict=True):
+        rate, decay = partition.negative_sampling_rate, None
+        if min_interval is not None and count_expired_rows(partition, min_interval):
+            decay = Decay(min_interval)
         for index, reference in enumerate(block_list.blocks):
             key = compute_block_key(partition.identity, index, reference)
-            block_id = first_block_id + len(blocks)
-            blocks.append(Block(block_id, key, reference, partition.negative_sampling_rate))
+            blocks.append(Block(len(blocks), key, reference, rate, decay=decay))
     return blocks
 
 

@@ -20,10 +20,12 @@ from dualgap.schema.specification import (
     merge_specifications,
 )
 from dualgap.solver.certificate.bounds import estimate_rounding_error
+from dualgap.solver.kernels.fixed_point import HEADROOM
 from dualgap.solver.problem import Problem, create_problem, find_class_labels
 from dualgap.storage.digests import Digest
 from dualgap.storage.weights import WeightIndex
-from dualgap.training.manifest import Plan
+from dualgap.training.manifest import Plan, Weighting, find_max_factor
+from dualgap.training.weighting import compute_weightings, inherit_weightings
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
@@ -33,8 +35,12 @@ MAX_SHARD_FEATURES = 2**20
 MIN_PARALLEL_SHARD_COUNT, PARALLEL_SHARD_FEATURES = 8, 65_536
 # Another shard count costs a warm start its sums, so it keeps one within these ratios.
 MIN_KEPT_SHARD_RATIO, MAX_KEPT_SHARD_RATIO = 0.5, 8
-# The range of the partitions' weight scales. Beyond the upper end, a warm start normalizes them.
-MIN_WEIGHT_SCALE, MAX_WEIGHT_SCALE = 2.0**-200, 2.0**30
+# With a half-life, each warm start has larger weights. They grow this much before it rescales them.
+DECAY_HEADROOM = 32.0
+
+# The BlockList.interval_summaries of a job's partitions, by the digest of the block list.
+IntervalSummaries = Mapping[Digest, Sequence[RowSummary]]
+NO_INTERVAL_SUMMARIES: IntervalSummaries = {}
 
 
 class WarmStart(NamedTuple):
@@ -45,23 +51,55 @@ class WarmStart(NamedTuple):
     plan: Plan | None
 
 
+class _JobRows(NamedTuple):
+    specification: FeatureSpecification
+    partitions: tuple[Partition, ...]
+    interval_summaries: IntervalSummaries
+    offset_bins: tuple[OffsetBin, ...]
+
+
 def create_plan(
     options: JobOptions,
     datasets: Mapping[str, Dataset],
     server_count: int,
     start: WarmStart | None,
+    interval_summaries: IntervalSummaries = NO_INTERVAL_SUMMARIES,
     offset_bins: tuple[OffsetBin, ...] = (),
 ) -> Plan:
     """A file in two datasets counts once. offset_bins, if any, replace those of all the rows."""
     specification, partitions = _list_partitions(options, datasets)
+    weightings = compute_weightings(options, datasets, partitions)
+    rows = _JobRows(specification, partitions, interval_summaries, offset_bins)
+    previous, inherited = start.plan if start else None, None
+    if previous is not None and not _has_obsolete_correction(previous):
+        inherited = inherit_weightings(partitions, weightings, previous)
+    if inherited is None:
+        start = start._replace(plan=None) if start else None
+        return _create_weighted_plan(options, rows, weightings, server_count, start)
+    factor, kept = inherited
+    # A factor below 1 could take the row weights below their valid range.
+    if factor > 0.5:
+        plan = _create_weighted_plan(options, rows, kept, server_count, start)
+        if plan.problem.keeps_sums or factor < 2:
+            return plan
+    # All sums are computed again, so the weights and the duals can lose the factor.
+    return _create_weighted_plan(options, rows, weightings, server_count, start, 1 / factor)
+
+
+def _create_weighted_plan(
+    options: JobOptions,
+    rows: _JobRows,
+    weightings: Sequence[Weighting],
+    server_count: int,
+    start: WarmStart | None,
+    dual_factor: float = 1.0,
+) -> Plan:
+    """dual_factor is the ratio of weightings to those of the warm start's plan."""
+    specification, partitions, interval_summaries, offset_bins = rows
     previous = start.plan if start else None
-    if previous is not None and _has_obsolete_correction(previous):
-        previous = None
-    decays = _compute_decays(options, datasets, partitions)
-    weight_scales = _keep_weight_scales(partitions, decays, previous)
-    if weight_scales is None:
-        previous, weight_scales = None, tuple(decays)
-    summary, class_labels = _summarize_partitions(partitions, weight_scales, options.loss)
+    summary, class_labels = _summarize_partitions(
+        partitions, weightings, interval_summaries, options.loss
+    )
     summary = replace(summary, offset_bins=offset_bins or summary.offset_bins)
     feature_count = options.features or max(1, *(part.feature_count for part in partitions))
     if feature_count < summary.feature_count:
@@ -75,7 +113,7 @@ def create_plan(
     kept_count = previous.problem.shard_count if previous else 0
     if MIN_KEPT_SHARD_RATIO <= kept_count / shard_count <= MAX_KEPT_SHARD_RATIO:
         shard_count = kept_count
-    weight_sum = summary.weight_sum / max(weight_scales)
+    weight_sum = summary.weight_sum / find_max_factor(partitions, weightings)
     objective = resolve_objective(
         options.loss, options.l1, options.l2, options.fit_intercept, weight_sum
     )
@@ -91,6 +129,8 @@ def create_plan(
             shard_count,
             inherited,
             class_labels,
+            DECAY_HEADROOM if options.half_life else HEADROOM,
+            dual_factor,
         )
 
     problem = create_problem_for_gap(options.gap or NOMINAL_GAP)
@@ -100,28 +140,37 @@ def create_plan(
             compute_default_gap(constant_loss, estimate_rounding_error(problem, constant_loss))
         )
     problem = replace(problem, has_sampling_offsets=options.loss == "logistic")
-    retired = (
-        _list_retired_partitions(partitions, previous) if previous and problem.keeps_sums else None
-    )
+    retired = None
+    if previous and problem.keeps_sums:
+        retired = _list_retired_partitions(partitions, weightings, previous)
+    weightings = [*weightings, *(weighting for _, weighting in retired or ())]
+    scales = tuple(weighting.scale for weighting in weightings)
     return Plan(
         options.job_id,
         replace(problem, is_warm=start is not None, keeps_sums=retired is not None),
         specification,
         tuple(map(_remove_sketches, partitions)),
-        weight_scales,
+        scales[: len(partitions)],
         retired_partitions=tuple(partition for partition, _ in retired or ()),
-        retired_weight_scales=tuple(scale for _, scale in retired or ()),
+        retired_weight_scales=scales[len(partitions) :],
         starting_weights=start.weights if start and retired is None else None,
         inherits_duals=previous is not None,
+        decays=tuple((index, item.decay) for index, item in enumerate(weightings) if item.decay),
     )
 
 
-def compute_weight_sum(options: JobOptions, datasets: Mapping[str, Dataset]) -> float:
+def compute_weight_sum(
+    options: JobOptions,
+    datasets: Mapping[str, Dataset],
+    interval_summaries: IntervalSummaries = NO_INTERVAL_SUMMARIES,
+) -> float:
     """Return the n of a penalty such as "10/n"."""
     _, partitions = _list_partitions(options, datasets)
-    decays = _compute_decays(options, datasets, partitions)
-    summary, _ = _summarize_partitions(_remove_offset_bins(partitions), decays, options.loss)
-    return summary.weight_sum / max(decays)
+    weightings = compute_weightings(options, datasets, partitions)
+    summary, _ = _summarize_partitions(
+        _remove_offset_bins(partitions), weightings, interval_summaries, options.loss
+    )
+    return summary.weight_sum / find_max_factor(partitions, weightings)
 
 
 def merge_offset_bins(
@@ -129,7 +178,8 @@ def merge_offset_bins(
 ) -> tuple[OffsetBin, ...]:
     """Return the bins of a job's rows, after its corrections for negative sampling."""
     loss, class_labels = problem.objective.loss, problem.class_labels
-    return _summarize_partitions(partitions, weight_scales, loss, class_labels)[0].offset_bins
+    weightings = list(map(Weighting, weight_scales))
+    return _summarize_partitions(partitions, weightings, {}, loss, class_labels)[0].offset_bins
 
 
 def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> ClassLabels | None:
@@ -181,18 +231,6 @@ def _has_obsolete_correction(plan: Plan) -> bool:
     )
 
 
-def _compute_decays(
-    options: JobOptions, datasets: Mapping[str, Dataset], partitions: Sequence[Partition]
-) -> list[float]:
-    ages = {
-        partition.identity: age
-        for dataset in reversed([*datasets.values()])
-        for age, partition in enumerate(reversed(dataset.partitions))
-    }
-    half_lives = [ages[item.identity] / (options.half_life or math.inf) for item in partitions]
-    return [max(MIN_WEIGHT_SCALE, 2**-count) for count in half_lives]
-
-
 def _list_partitions(
     options: JobOptions, datasets: Mapping[str, Dataset]
 ) -> tuple[FeatureSpecification, tuple[Partition, ...]]:
@@ -230,68 +268,56 @@ def _count_shards(column_count: int, server_count: int) -> int:
     return max(1, min(per_server * server_count, math.ceil(column_count / MIN_SHARD_FEATURES)))
 
 
-def _keep_weight_scales(
-    partitions: Sequence[Partition], scales: Sequence[float], previous: Plan | None
-) -> tuple[float, ...] | None:
-    """Return a multiple of scales that agrees with those of previous, or None if there is none.
-
-    A common factor does not change the objective. So when the window moves, the new partitions get
-    larger scales, and the others keep theirs, with their duals and their part of the column sums.
-    A factor below 1 is rejected, because it could take the row weights below their valid range.
-    """
-    identities = (partition.identity for partition in previous.partitions) if previous else ()
-    old_scales = dict(zip(identities, previous.weight_scales if previous else (), strict=True))
-    kept = {
-        index: old_scales[item.identity]
-        for index, item in enumerate(partitions)
-        if item.identity in old_scales
-    }
-    factor = next((scale / scales[index] for index, scale in kept.items()), 1.0)
-    if not 1 - 1e-12 <= factor <= MAX_WEIGHT_SCALE or not all(
-        math.isclose(scale, factor * scales[index], rel_tol=1e-12) for index, scale in kept.items()
-    ):
-        return None
-    return tuple(kept.get(index, factor * scale) for index, scale in enumerate(scales))
-
-
 def _list_retired_partitions(
-    partitions: Sequence[Partition], previous: Plan
-) -> list[tuple[Partition, float]] | None:
+    partitions: Sequence[Partition], weightings: Sequence[Weighting], previous: Plan
+) -> list[tuple[Partition, Weighting]] | None:
     """Return None if subtracting them is no gain, or if a partition was imported again."""
-    current, retired = {partition.identity: partition for partition in partitions}, []
-    for old, scale in zip(previous.partitions, previous.weight_scales, strict=True):
-        if (new := current.get(old.identity)) is None:
-            retired.append((old, scale))
-        elif (new.block_list, new.negative_sampling_rate) != (
+    current = {part.identity: (part, weightings[index]) for index, part in enumerate(partitions)}
+    retired = []
+    for old, old_weighting in zip(previous.partitions, previous.list_weightings(), strict=False):
+        new, weighting = current.get(old.identity, (old, None))
+        if (new.block_list, new.negative_sampling_rate) != (
             old.block_list,
             old.negative_sampling_rate,
         ):
             return None
+        if weighting != old_weighting:
+            retired.append((old, old_weighting))
     row_count = sum(partition.summary.row_count for partition, _ in retired)
     return retired if 2 * row_count < previous.problem.row_count else None
 
 
 def _summarize_partitions(
     partitions: Sequence[Partition],
-    weight_scales: Sequence[float],
+    weightings: Sequence[Weighting],
+    interval_summaries: IntervalSummaries,
     loss: Loss,
     class_labels: ClassLabels | None = None,
 ) -> tuple[RowSummary, ClassLabels | None]:
-    """A classification needs class_labels unless the summaries have the stored weights."""
-    summaries = [partition.summary for partition in partitions]
+    """A classification needs class_labels unless the summaries have the stored weights.
+
+    Expired rows have the weight 0, but count in the sizes and bounds, because workers hold them.
+    """
     class_labels = class_labels or find_partition_classes(partitions, loss)
-    for index, partition in enumerate(partitions):
+    summaries = []
+    for partition, weighting in zip(partitions, weightings, strict=True):
+        parts, factors = [partition.summary], [weighting.scale]
+        if weighting.decay:
+            parts = list(interval_summaries[partition.block_list])
+            factors = weighting.list_factors(partition)
         if (rate := partition.negative_sampling_rate) != 1:
             if class_labels is None:
                 raise InvalidInputError(
                     "a negative sampling rate needs loss=logistic or loss=hinge"
                 )
-            summaries[index] = (
-                add_sampling_offset(partition.summary, rate)
+            parts = [
+                add_sampling_offset(part, rate)
                 if loss == "logistic"
-                else correct_summary(partition.summary, class_labels, rate)
-            )
-    return merge_summaries(map(scale_summary, summaries, weight_scales)), class_labels
+                else correct_summary(part, class_labels, rate)
+                for part in parts
+            ]
+        summaries += [scale_summary(*pair) for pair in zip(parts, factors, strict=True)]
+    return merge_summaries(summaries), class_labels
 
 
 def _validate_warm_start(

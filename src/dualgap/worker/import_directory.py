@@ -56,6 +56,7 @@ class ImportDirectory:
             )
         if file.fingerprint != request.file.fingerprint:
             raise InvalidInputError(f"{path} was modified during the import")
+        assert description is not None
         return replace(description, name=request.file.name)
 
     async def import_file(self, request: ImportWorkerFile) -> Partition:

@@ -211,10 +211,10 @@ class RowStore:
                 for key, (start, stop) in zip(part.keys, pairwise(part.starts), strict=True)
             }
             for block in map(blocks.__getitem__, group.block_ids):
-                duals[block.key] = (
+                duals[block.block_id] = (
                     held[block.key] if group.chain else unset[: block.reference.row_count]
                 )
-        return [duals[key] for key in selected.keys]
+        return [duals[block_id] for block_id in selected.block_ids]
 
     def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
         self._duals.setdefault(state, []).append(duals)

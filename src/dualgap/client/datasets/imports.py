@@ -5,6 +5,7 @@ This module lists, parses and commits. protocol/import_decision.py decides what 
 
 import dataclasses
 import logging
+import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -13,12 +14,18 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
+from dualgap.client.datasets.expired_files import (
+    get_content_key,
+    get_min_interval,
+    select_expired_keys,
+    update_expired_files,
+)
 from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
 from dualgap.client.datasets.partition_repair import PartitionRepair
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.sources import Listing, Source, SourceLister, merge_equal_files
 from dualgap.client.session.connection import Connection
-from dualgap.errors import InvalidInputError, NotFoundError
+from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
 from dualgap.ingest.copies import find_copies
 from dualgap.ingest.import_planning import (
     PartitionPlan,
@@ -36,6 +43,7 @@ from dualgap.rows.sampling import validate_sampling_rate
 from dualgap.rows.summary import estimate_column_count
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.schema.specification import (
+    EventTime,
     FeatureSpecification,
     merge_specifications,
     require_same_targets,
@@ -65,8 +73,10 @@ async def import_sources(
     validate_sampling_rate(options.negative_sampling_rate)
     await wait_for_row_identities(connection, [dataset])
 
-    async def list_sources(specification: FeatureSpecification | None) -> Listing:
-        return await sources(specification) if callable(sources) else Listing(sources)
+    async def list_sources(
+        specification: FeatureSpecification | None, keys: frozenset[int]
+    ) -> Listing:
+        return await sources(specification, keys) if callable(sources) else Listing(sources)
 
     async def run_import(lease: RenewedLease) -> ImportResult:
         planner = _ImportPlanner(connection, lease, dataset, list_sources, options)
@@ -115,16 +125,28 @@ class _ImportPlanner:
         self._written: dict[bytes, Partition] = {}
         self._repair = PartitionRepair(connection.blobs)
 
-    async def plan_import(self) -> tuple[ImportResult, AddPartitions]:
-        """Return the result and the request for the dataset's current state."""
+    async def plan_import(
+        self, min_interval: float = math.inf
+    ) -> tuple[ImportResult, AddPartitions]:
+        """Return the result and the request for the dataset's current state.
+
+        An expired file is read again if it has an interval from min_interval on.
+        """
         record, rules = await find_dataset(self._connection, self._name), self._options.rules
         stored = record.partitions if record else ()
-        listing = await self._update_listing(record.specification if record else None, stored)
-        sources = merge_equal_files(listing.sources)
-        descriptions = [source.description for source in sources]
+        expired_keys = select_expired_keys(record, min_interval)
+        listing = await self._update_listing(
+            record.specification if record else None, stored, expired_keys
+        )
         _require_files(listing, stored if rules.replace else ())
+        copies = [item for item in listing.sources if get_content_key(item) in expired_keys]
+        sources = merge_equal_files(
+            [item for item in listing.sources if get_content_key(item) not in expired_keys]
+        )
+        descriptions = [source.description for source in sources]
         specifications = [(f"dataset {self._name!r}", record.specification)] if record else []
         listed = [(item.name, item.specification) for item in descriptions]
+        event_time = _get_event_time(specifications + listed, rules)
         specification = merge_specifications(specifications + listed)
         require_same_targets(listed if rules.replace else specifications + listed)
 
@@ -149,13 +171,24 @@ class _ImportPlanner:
             specification, stored, list(known.values()), list(written.values())
         )
         named_paths = frozenset[str]().union(*listing.named_paths.values())
+        window = record.min_interval if record else None, event_time.resolution if event_time else 1
         result = await run_blocking(
-            decide_import, stored, files, prefixes, named_paths, rules, versions
+            decide_import, stored, files, prefixes, named_paths, rules, versions, *window
+        )
+        omitted_keys = [*listing.expired_keys, *map(get_content_key, copies)]
+        if not select_expired_keys(record, get_min_interval(result)).issuperset(omitted_keys):
+            return await self.plan_import(get_min_interval(result))  # The window has grown.
+        expired_files = update_expired_files(
+            record, result, zip(sources, files, strict=True), copies
         )
         added = {part.identity for part in result.added}
         new = (descriptions[index] for index, part in written.items() if part.identity in added)
         absent_columns = Counter(name for source in new for name in source.absent_columns)
-        result = dataclasses.replace(result, absent_columns=dict(absent_columns))
+        result = dataclasses.replace(
+            result,
+            absent_columns=dict(absent_columns),
+            expired_file_count=result.expired_file_count + len(omitted_keys),
+        )
 
         if not result.partitions:
             raise InvalidInputError(
@@ -174,12 +207,20 @@ class _ImportPlanner:
         identities = tuple(part.identity for part in result.partitions)
         # Also a request that changes nothing is sent, because it excludes a delayed deletion.
         request = AddPartitions(
-            self._name, specification, changed, self._lease.write_sequence, identities
+            self._name,
+            specification,
+            changed,
+            self._lease.write_sequence,
+            identities,
+            (result.min_interval, expired_files),
         )
         return result, request
 
     async def _update_listing(
-        self, specification: FeatureSpecification | None, stored: Sequence[Partition]
+        self,
+        specification: FeatureSpecification | None,
+        stored: Sequence[Partition],
+        expired_keys: frozenset[int],
     ) -> Listing:
         """A listing that precedes another import could delete a file that it has not seen.
 
@@ -194,6 +235,7 @@ class _ImportPlanner:
         if (
             self._listing is None
             or import_count != self._listed_import_count
+            or not expired_keys.issuperset(self._listing.expired_keys)
             or any(p.resolved in moved for item in self._listing.sources for p in item.paths)
             or (
                 specification != self._listed_specification
@@ -203,7 +245,7 @@ class _ImportPlanner:
                 )
             )
         ):
-            self._listing = await self._list_sources(specification)
+            self._listing = await self._list_sources(specification, expired_keys)
             self._listed_specification, self._listed_import_count = specification, import_count
             self._listed_owners = owners
         return self._listing
@@ -351,12 +393,32 @@ def _add_estimates(result: ImportResult, specification: FeatureSpecification) ->
     return dataclasses.replace(result, distinct_feature_count=count, collision_rate=rate)
 
 
+def _get_event_time(
+    specifications: Sequence[tuple[str, FeatureSpecification]], rules: ImportRules
+) -> EventTime | None:
+    """Return the one that all named sources must have."""
+    names = {item.event_time or None: name for name, item in reversed(specifications)}
+    if len(names) > 1:
+        differences = "; ".join(
+            f"{name} has {item.format_options() if item else 'no --time-column'}"
+            for item, name in reversed(names.items())
+        )
+        raise ConflictError(
+            f"the event times differ: {differences}. They are fixed by a dataset's first import, "
+            "so import into a new dataset, on which a model can warm-start"
+        )
+    event_time = next(iter(names), None)
+    if rules.window and not event_time:
+        raise InvalidInputError("--window needs a dataset that is imported with --time-column")
+    return event_time
+
+
 def _require_files(listing: Listing, replaced: Sequence[Partition]) -> None:
     """A path without files is a mistake, unless the rules for missing partitions apply to it."""
     for path in listing.empty_paths:
         if not any(is_inside(part, listing.named_paths[path]) for part in replaced):
             raise InvalidInputError(f"no worker has files at {path!r} in its --import-directory")
-    if not (listing.sources or listing.empty_paths):
+    if not (listing.sources or listing.empty_paths or listing.expired_keys):
         raise InvalidInputError("there are no files to import")
 
 

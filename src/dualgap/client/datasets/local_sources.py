@@ -39,6 +39,7 @@ class LocalFiles:
 
     def __init__(self, options: ReadOptions) -> None:
         self.descriptions: list[SourceDescription] = []
+        self.omitted_keys: list[int] = []
         self._stated_options = self._options = options
         self._described: dict[bytes, tuple[SourceFile, SourceDescription]] = {}
         self._pool = ParserPool(count_cores(), fork_server.fork_parser)
@@ -51,16 +52,22 @@ class LocalFiles:
         self._prefetches: dict[tuple[object, ...], asyncio.Task[list[Segment]]] = {}
 
     async def describe_files(
-        self, paths: Sequence[AnyLocation], options: ReadOptions | None = None
+        self,
+        paths: Sequence[AnyLocation],
+        options: ReadOptions | None = None,
+        expired_keys: frozenset[int] = frozenset(),
     ) -> None:
-        """List the files under paths. A later call reads only those that are new or modified."""
+        """List the files under paths. A later call reads only those that are new or modified.
+
+        Files with one of expired_keys are omitted, and their keys are kept in omitted_keys.
+        """
         if options is not None and options != self._stated_options:
             self._stated_options, self._described = options, {}
         pool, options = self._pool, self._stated_options
         fork_server.start_process(next(map(parse_location, paths), None))
         locations = [os.fsencode(format_location(path)) for path in paths]
         (states,) = await pool.collect_replies(ListFiles(locations))
-        names = list(states)
+        names, expired = list(states), dict[bytes, int]()
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
         thread_count = math.ceil(pool.process_count / max(1, len(names)))
 
@@ -71,18 +78,24 @@ class LocalFiles:
                 thread_count,
                 frozenset(self._described[name][0] for name in batch if name in self._described),
                 listed_states={name: states[name] for name in batch},
+                expired_keys=expired_keys,
             )
             for file, description in await pool.collect_replies(request):
-                self._described[os.fsencode(file.name)] = file, description
+                if description is None:
+                    expired[os.fsencode(file.name)] = file.compute_key()
+                else:
+                    self._described[os.fsencode(file.name)] = file, description
 
         starts = range(0, len(names), batch_size)
         await gather_results(describe_batch(names[start : start + batch_size]) for start in starts)
+        names = [name for name in names if name not in expired]
         self._files = [self._described[name][0] for name in names]
         self.descriptions, self._options = unify_descriptions(
             [self._described[name][1] for name in names], options
         )
         byte_count = sum(file.byte_count for file in self._files)
         self._bytes_per_core = max(1, byte_count / pool.process_count)
+        self.omitted_keys = list(expired.values())
 
     def start_prefetch(self, expected_plans: Mapping[int, PartitionPlan]) -> None:
         """Parse the first files into memory until the first partition is written.
@@ -114,8 +127,13 @@ class LocalFiles:
 
     def create_sources(self, blobs: BlobClient) -> list[Source]:
         return [
-            Source(item, partial(self._write_file, blobs, index), (_create_path(item),))
-            for index, item in enumerate(self.descriptions)
+            Source(
+                item,
+                partial(self._write_file, blobs, index),
+                (_create_path(item),),
+                (file.compute_key(),),
+            )
+            for index, (file, item) in enumerate(zip(self._files, self.descriptions, strict=True))
         ]
 
     async def close(self) -> None:

@@ -10,11 +10,15 @@ from dualgap.schema.specification import FeatureSpecification
 
 @dataclass(frozen=True)
 class Source:
-    """A matrix has no paths. write_partition may be called again after a lease has expired."""
+    """A matrix has no paths. write_partition may be called again after a lease has expired.
+
+    file_keys has SourceFile.compute_key of each file.
+    """
 
     description: SourceDescription
     write_partition: Callable[[PartitionPlan], Awaitable[Partition]]
     paths: tuple[FilePath, ...] = ()
+    file_keys: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -23,15 +27,17 @@ class Listing:
 
     named_paths maps each argument of --on-workers to its forms relative to the import directories,
     with and without symbolic links. empty_paths are the arguments under which no worker has a file.
+    expired_keys are those of the files that sources omits.
     """
 
     sources: Sequence[Source]
     named_paths: Mapping[str, frozenset[str]] = field(default_factory=dict)
     empty_paths: Sequence[str] = ()
+    expired_keys: Sequence[int] = ()
 
 
-# The argument is the specification of the dataset, if that exists.
-SourceLister = Callable[[FeatureSpecification | None], Awaitable[Listing]]
+# The arguments are the dataset's specification, if that exists, and the keys of files to omit.
+SourceLister = Callable[[FeatureSpecification | None, frozenset[int]], Awaitable[Listing]]
 
 
 def merge_equal_files(sources: Sequence[Source]) -> list[Source]:
@@ -39,6 +45,9 @@ def merge_equal_files(sources: Sequence[Source]) -> list[Source]:
     merged: dict[str | int, Source] = {}
     for index, source in enumerate(sources):
         key = source.description.content_digest if source.paths else index
-        first = merged.get(key)
-        merged[key] = replace(first, paths=first.paths + source.paths) if first else source
+        if first := merged.get(key):
+            keys = first.file_keys + source.file_keys
+            merged[key] = replace(first, paths=first.paths + source.paths, file_keys=keys)
+        else:
+            merged[key] = source
     return list(merged.values())

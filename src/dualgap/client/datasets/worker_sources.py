@@ -45,7 +45,7 @@ class WorkerFiles:
         self._options: ReadOptions | None = None
         self._descriptions: dict[SourceFile, SourceDescription] = {}
 
-    async def list_sources(self, options: ReadOptions) -> Listing:
+    async def list_sources(self, options: ReadOptions, expired_keys: frozenset[int]) -> Listing:
         """Order the files by name. Copies with one name on several workers are one source."""
         listings = await _list_all_files(self._connection, self._paths)
         named_paths = {
@@ -55,8 +55,10 @@ class WorkerFiles:
         empty_paths = sorted(
             set(self._paths).intersection(*(item.empty_paths for _, item in listings))
         )
-        if not (locations := _assign_workers(listings)):
-            return Listing((), named_paths, empty_paths)
+        keys = {listed.file.compute_key() for _, item in listings for listed in item.files}
+        expired = sorted(keys & expired_keys)
+        if not (locations := _assign_workers(listings, expired_keys)):
+            return Listing((), named_paths, empty_paths, expired)
         if options != self._options:
             self._options, self._descriptions = options, {}
 
@@ -94,10 +96,11 @@ class WorkerFiles:
                 else replace(path, workers=tuple(sorted(node_ids)))
                 for path, node_ids in workers.items()
             )
-            return Source(description, write_partition, tuple(paths))
+            file_keys = tuple(listed.file.compute_key() for listed in group)
+            return Source(description, write_partition, tuple(paths), file_keys)
 
         sources = list(map(create_source, groups, descriptions))
-        return Listing(sources, named_paths, empty_paths)
+        return Listing(sources, named_paths, empty_paths, expired)
 
     async def _run_operation(
         self, workers: list[NodeStatus], request: DescribeWorkerFile | ImportWorkerFile
@@ -110,13 +113,14 @@ class WorkerFiles:
 
 
 def _assign_workers(
-    listings: Sequence[tuple[NodeStatus, FileListing]],
+    listings: Sequence[tuple[NodeStatus, FileListing]], expired_keys: frozenset[int]
 ) -> dict[ListedFile, list[NodeStatus]]:
     """Return the workers that have each file. The first reads it, which balances their loads."""
     locations = defaultdict(list)
     for worker, listing in listings:
         for listed in listing.files:
-            locations[listed].append(worker)
+            if listed.file.compute_key() not in expired_keys:
+                locations[listed].append(worker)
     file_counts = Counter[str]()
     for workers in sorted(locations.values(), key=len):
         workers.sort(key=lambda worker: file_counts[worker.node_id])

@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from dualgap.checkpoints.committed_state import (
     read_dense_weights,
 )
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import MissingBlobError, UnavailableError
+from dualgap.errors import InvalidInputError, MissingBlobError, UnavailableError
 from dualgap.migrations.offset_sampling import estimate_missing_offset_bins
 from dualgap.protocol import transitions
 from dualgap.protocol.records import Dataset, Job, JobOptions, Root, Version
@@ -49,9 +50,13 @@ async def write_initial_manifest(
             head = await find_manifest(blobs, source.state_manifest)
         previous, previous_plan = head or (None, None)
         start = WarmStart(weights, index, previous_plan)
-    plan = await run_blocking(create_plan, options, datasets, len(servers), start)
+    intervals = await term.read_interval_summaries(datasets.values())
+    plan_job = partial(create_plan, options, datasets, len(servers), start, intervals)
+    plan = await run_blocking(plan_job)
+    if plan.decays:
+        raise InvalidInputError("the workers cannot yet weight the intervals of one partition")
     if bins := await estimate_missing_offset_bins(term, plan):
-        plan = await run_blocking(create_plan, options, datasets, len(servers), start, bins)
+        plan = await run_blocking(plan_job, bins)
     if start and previous and not (previous.has_verified_sums and _can_retire_rows(term, plan)):
         plan = _discard_sums(plan, start.weights)
     problem, table = plan.problem, await term.read_block_table(plan)
@@ -66,7 +71,7 @@ async def write_initial_manifest(
         groups = table.inherit_groups(previous.groups, previous_table)
         if problem.keeps_sums:
             is_pending = previous_table.find_blocks(table.keys) == ABSENT_BLOCK
-            is_pending[table.current_count :] = True
+            is_pending |= np.isin(table.keys, table.keys[table.current_count :])
             shards, pending_ids = previous.shards, tuple(np.flatnonzero(is_pending).tolist())
     async with _detect_lost_weights(term, source):
         dense_weights = await read_dense_weights(blobs, problem, start.model) if start else None
@@ -163,7 +168,7 @@ def _can_retire_rows(term: Term, plan: Plan) -> bool:
     dense_count = len(plan.problem.dense_features)
     required = sum(
         estimate_row_bytes(item.summary.row_count, item.summary.nonzero_count, dense_count)
-        for item in plan.partitions + plan.retired_partitions
+        for item in {*plan.partitions, *plan.retired_partitions}
     )
     available = sum_memory(term.membership.list_available_nodes("worker").values())
     return not plan.retired_partitions or required <= MAX_MEMORY_FRACTION * available

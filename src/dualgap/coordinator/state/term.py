@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+from collections.abc import Iterable, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
-from dualgap.checkpoints.committed_state import read_plan_blocks
+from dualgap.checkpoints.committed_state import read_block_lists, read_plan_blocks
 from dualgap.coordinator.state.node_registry import NodeRegistry
 from dualgap.coordinator.state.reads import StateReader
 from dualgap.coordinator.state.root_writer import RootWriter
@@ -20,10 +22,12 @@ from dualgap.membership.heartbeats import MIN_HEARTBEAT_SECONDS, NodeIdentity
 from dualgap.membership.liveness import Membership
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
-from dualgap.protocol.records import Job, JobState, Partition
+from dualgap.protocol.records import Dataset, Job, JobState, Partition
+from dualgap.rows.summary import RowSummary
 from dualgap.runtime.tasks import TaskCache
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import Digest
 from dualgap.training.block_table import BlockTable, create_block_table, join_block_tables
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.manifest import Plan
@@ -41,21 +45,41 @@ class BlockTableCache:
         self._tables = TaskCache[object, BlockTable](3)
         # The tables of the last plan's partitions, most of which a moved window has too.
         self._partitions: dict[Partition, BlockTable] = {}
+        self._interval_summaries: dict[Digest, Sequence[RowSummary]] = {}
+
+    async def read_interval_summaries(
+        self, datasets: Iterable[Dataset]
+    ) -> dict[Digest, Sequence[RowSummary]]:
+        """Return those of the partitions with several intervals, by block list."""
+        partitions, cached = (
+            chain(*(item.partitions for item in datasets)),
+            self._interval_summaries,
+        )
+        split = [part for part in partitions if len(part.interval_row_counts) > 1]
+        summaries = {item.block_list: cached.get(item.block_list, ()) for item in split}
+        missing = [part for part in split if not summaries[part.block_list]]
+        block_lists = await read_block_lists(self._blobs, missing)
+        for partition, block_list in zip(missing, block_lists, strict=True):
+            summaries[partition.block_list] = block_list.interval_summaries
+            await asyncio.sleep(0)
+        self._interval_summaries = summaries
+        return summaries
 
     async def read_table(self, plan: Plan) -> BlockTable:
-        key = plan.partitions, plan.weight_scales, plan.problem.has_sampling_offsets
-        table = await self._tables.get_result(
-            (*key, plan.retired_partitions, plan.retired_weight_scales),
-            lambda: self._create_table(plan),
-        )
+        def get_key(plan: Plan) -> object:
+            weightings, has_offsets = plan.list_weightings(), plan.problem.has_sampling_offsets
+            return plan.partitions, plan.retired_partitions, tuple(weightings), has_offsets
+
+        table = await self._tables.get_result(get_key(plan), lambda: self._create_table(plan))
         if plan.retired_partitions:  # The next warm start needs this one.
-            self._tables.put_result((*key, (), ()), table.get_current_table())
+            key = get_key(plan.remove_retired_partitions())
+            self._tables.put_result(key, table.get_current_table())
         return table
 
     async def _create_table(self, plan: Plan) -> BlockTable:
         partitions, cached = plan.partitions + plan.retired_partitions, self._partitions
         tables = {item: cached[item] for item in partitions if item in cached}
-        missing = tuple(item for item in partitions if item not in tables)
+        missing = tuple(item for item in dict.fromkeys(partitions) if item not in tables)
         scales = (1.0,) * len(missing)
         part = replace(plan.remove_retired_partitions(), partitions=missing, weight_scales=scales)
         for partition, blocks in zip(
@@ -63,10 +87,10 @@ class BlockTableCache:
         ):
             tables[partition] = create_block_table(blocks)
             await asyncio.sleep(0)
-        self._partitions, scales = tables, plan.weight_scales + plan.retired_weight_scales
+        self._partitions = tables
         return join_block_tables(
             [tables[item] for item in partitions],
-            scales,
+            plan.list_weightings(),
             len(plan.partitions),
             plan.problem.has_sampling_offsets,
         )
@@ -87,6 +111,7 @@ class Term:
         self.reader = reader
         self.writer = writer
         self.read_block_table = block_tables.read_table
+        self.read_interval_summaries = block_tables.read_interval_summaries
         self.membership = Membership()
         self.worker_history = WorkerHistory()
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)

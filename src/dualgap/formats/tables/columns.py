@@ -17,6 +17,7 @@ from dualgap.formats.tables.arrow_types import normalize_name
 from dualgap.formats.tables.kinds import ColumnKind, infer_text_kind
 from dualgap.formats.text import quote_text
 from dualgap.runtime.caching import cache_property
+from dualgap.schema.durations import DEFAULT_TIME_RESOLUTION, parse_duration
 from dualgap.schema.limits import MAX_COLUMN_COUNT
 from dualgap.schema.specification import (
     DEFAULT_HASH_MODULUS,
@@ -24,6 +25,7 @@ from dualgap.schema.specification import (
     FIRST_TYPED_VERSION,
     UNTYPED_HASH_MODULUS,
     ColumnHashing,
+    EventTime,
     FeatureSpecification,
     ReadOptions,
     StatedRoles,
@@ -36,6 +38,8 @@ logger = logging.getLogger(__name__)
 # pandas and Dask write a row index under these names. Spreadsheets add unnamed empty columns.
 UNNAMED_COLUMN = re.compile(r"|unnamed: \d+|__index_level_\d+__|__null_dask_index__")
 MAX_LISTED_COLUMN_COUNT = 15
+DATE_PART_NAMES, CLOCK_PART_NAMES = ("month", "day"), ("hour", "hr", "hh", "h", "minute")
+DATE_START = re.compile(r"(19|20)\d\d")
 ROLE_ADVICE = "list all quantities in --numeric-columns, or identifiers in --categorical-columns"
 
 
@@ -147,6 +151,41 @@ def resolve_offset_column(schema: TableSchema, request: ReadRequest) -> str | ms
     return schema.find_column(reference, "--offset-column") if reference else msgspec.UNSET
 
 
+def resolve_event_time(schema: TableSchema, request: ReadRequest) -> EventTime | msgspec.UnsetType:
+    options, stored = request.options, request.known_specification.event_time
+    if request.model_specification:
+        return msgspec.UNSET
+    references = list(stored.columns if stored else ())
+    if (text := options.time_column) is not None:
+        references = [text] if normalize_name(text) in schema.names else text.split(",")
+    names = [schema.find_column(item, "--time-column") for item in references if item]
+    if not names:
+        if options.time_resolution:
+            raise InvalidInputError("--time-resolution needs --time-column")
+        return msgspec.UNSET
+    if len(names) == 1 and names[0] in schema.constants:
+        names = _list_time_directories(schema.constants, names[0])
+    if repeated := [name for name in names if schema.names.count(name) > 1]:
+        raise InvalidInputError(f"the time column {_list_names(repeated)} occurs more than once")
+    if stored and not options.time_resolution:
+        return EventTime(tuple(names), stored.resolution)
+    resolution = options.time_resolution or DEFAULT_TIME_RESOLUTION
+    return EventTime(tuple(names), parse_duration("--time-resolution", resolution))
+
+
+def _list_time_directories(directories: dict[str, str], name: str) -> list[str]:
+    """Complete name by the other parts of its time, as in dt=2024-01-31/hour=03."""
+    names = list(directories)
+    dates = [key for key in names[: names.index(name) + 1] if DATE_START.match(directories[key])]
+    if not dates or (len(directories[name]) > len("yyyy") and name not in dates):
+        return [name]
+    first, text = dates[-1], directories[dates[-1]]
+    parts = {name, *(DATE_PART_NAMES if len(text) == len("yyyy") else ())}
+    if len(text) <= len("yyyymmdd" if text.isdigit() else "yyyy-mm-dd"):
+        parts.update(CLOCK_PART_NAMES)
+    return [first, *(key for key in names[names.index(first) + 1 :] if key in parts)]
+
+
 def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureSpecification:
     request.refuse_options(("index_base",), "tables, whose columns are hashed")
     model_hashing = request.model_hashing
@@ -167,6 +206,8 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
     defaults = model_hashing or _infer_hashing(schema, request)
     offset_column = resolve_offset_column(schema, request)
     hashing = _apply_options(schema, request.options, defaults, offset_column or None)
+    if event_time := resolve_event_time(schema, request):
+        hashing = _remove_time_columns(schema, request, hashing, event_time.columns)
     if request.has_optional_columns:
         hashing = _select_features(schema, request, hashing)
     if request.options.dataset_specification and hashing.weight_column != defaults.weight_column:
@@ -183,6 +224,7 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
         offset_column,
         stated_roles=roles,
         has_optional_columns=request.has_optional_columns or msgspec.UNSET,
+        event_time=event_time,
     )
     used_columns = list_used_columns(specification, request.needs_labels)
     optional = schema.list_replaced_structs(request.known_specification)
@@ -277,6 +319,28 @@ def list_absent_columns(
     used = set(chain(*hashing.list_features()))
     names = used.intersection([*names, *list_crossed_columns(hashing)]) if names else used
     return tuple(sorted(names.intersection(schema.absent_names)))
+
+
+def _remove_time_columns(
+    schema: TableSchema, request: ReadRequest, hashing: ColumnHashing, names: Sequence[str]
+) -> ColumnHashing:
+    """A later part, such as the hour of the day, stays if an option or the dataset lists it."""
+    options, stored = request.options, request.known_specification.hashing
+    listed = _find_categorical_columns(schema, options)
+    listed |= schema.find_columns(options.numeric_columns, "--numeric-columns")
+    targets = hashing.label_column, hashing.weight_column
+    if names[0] in {*listed, *targets, *list_crossed_columns(hashing)}:
+        raise InvalidInputError(
+            f"the time column {quote_text(names[0])} cannot be a feature, a label or a weight"
+        )
+    listed |= schema.find_columns(options.feature_columns, "--feature-columns")
+    listed.update((*stored.numeric_columns, *stored.categorical_columns) if stored else ())
+    removed = {names[0], *(name for name in names if name not in listed)}
+    return msgspec.structs.replace(
+        hashing,
+        numeric_columns=tuple(sorted({*hashing.numeric_columns} - removed)),
+        categorical_columns=tuple(sorted({*hashing.categorical_columns} - removed)),
+    )
 
 
 def _select_features(

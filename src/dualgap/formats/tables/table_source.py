@@ -1,5 +1,6 @@
 """What CSV and Parquet tables share once their cells are Arrow arrays."""
 
+import dataclasses
 from abc import abstractmethod
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -26,6 +27,7 @@ from dualgap.formats.tables.columns import (
 )
 from dualgap.formats.tables.hashing import hash_columns
 from dualgap.formats.tables.kinds import is_fractional
+from dualgap.formats.tables.times import convert_times
 from dualgap.formats.text import quote_text
 from dualgap.migrations.hashing.categories import format_category
 from dualgap.migrations.hashing.cells import encode_texts
@@ -52,6 +54,8 @@ class TableSource(Source):
         self.feature_count = self.hashing.modulus
         self.absent_columns = list_absent_columns(schema, self.hashing, request.options)
         self.used_names = list_used_columns(self.specification, request.needs_labels)
+        if event_time := self.specification.event_time:
+            self.used_names = list(dict.fromkeys([*self.used_names, *event_time.columns]))
         self._group_column = None
         if request.group_column is not None:
             self._group_column = schema.find_column(request.group_column, "--group-by")
@@ -132,6 +136,9 @@ class TableSource(Source):
         rows = hash_columns(
             columns, self.specification, labels, weights, class_labels, has_decimal_comma
         )
+        if event_time := self.specification.event_time:
+            times = convert_times(columns, event_time, self.row_parameters, weights)
+            rows = dataclasses.replace(rows, times=times)
         group_type = types.get(self._group_column or "")
         groups = encode_groups(columns, self._group_column, weights, group_type)
         cells = (columns, has_decimal_comma) if self.keeps_cells else None
