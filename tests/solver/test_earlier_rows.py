@@ -7,7 +7,8 @@ from benchmarks.simulation import count_rounds, create_job
 from dualgap.model.objective import Objective
 from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense.block import decode_matrix
-from dualgap.solver.local.matrix import BlockGroup, BlockSelection
+from dualgap.solver.local.block_table import BlockSelection, pack_rows
+from dualgap.solver.steps import plan_step
 
 ROW_COUNT, WINDOW_SIZE, WORKER_COUNT, MAX_ROUND_COUNT = 3000, 4, 3, 100
 UNRELATED_KEY = 10**6
@@ -31,10 +32,14 @@ def test_released_rows_leave_no_rounding_error_in_the_sums(value, weight):
     objective, partitions = Objective("logistic", 0.0, 1e-3, True), [create_hour(0, "logistic")]
     job, reference = (create_job(partitions, objective, WORKER_COUNT) for _ in range(2))
     rows = create_rows(np.full((500, 20), value), np.zeros(500), np.full(500, weight))
-    for solver, keys in zip(job.solvers, job.assignment, strict=True):
-        solver.select_blocks(list(map(BlockSelection, keys)), (0.0, 1.0))
-        group = BlockGroup(rows, {UNRELATED_KEY: rows.row_count})
-        solver.add_groups([group], [BlockSelection(UNRELATED_KEY)], None)
+    for item in (job, reference):
+        item.run_round()
+    for worker, solver in enumerate(job.solvers):
+        step = job.create_input(worker, plan_step(job.problem, job.head.state))
+        solver.add_blocks({UNRELATED_KEY: pack_rows(rows)})
+        solver.prepare_step(
+            step._replace(selection=[*step.selection, BlockSelection(UNRELATED_KEY)]), None
+        )
         solver.remove_blocks([UNRELATED_KEY])
     assert count_rounds(job, MAX_ROUND_COUNT) == count_rounds(reference, MAX_ROUND_COUNT) < 30
     assert np.array_equal(job.get_model()[0], reference.get_model()[0])

@@ -8,10 +8,9 @@ import pytest
 
 from dualgap.errors import FormatVersionError
 from dualgap.model.objective import LOSSES
-from dualgap.rows.sparse_rows import concatenate_rows
-from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.matrix import PRIVATE_COUNT, BlockGroup
-from dualgap.solver.local.worker_solver import WorkerSolver
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
+from dualgap.solver.local import feature_space, pass_runner
+from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.shard.state import DUALS_PART, FORMAT_VERSION, PARTS, decode_shard_state
 from tests.solver.oracles import Reference
@@ -34,15 +33,13 @@ def test_sums_are_exact_on_unusual_rows(loss, trait):
 
 
 @pytest.mark.parametrize("loss", LOSSES)
-def test_sums_are_exact_after_threaded_passes(loss):
+@pytest.mark.parametrize("is_shuffled", [False, True])
+def test_sums_are_exact_after_threaded_passes(loss, is_shuffled, monkeypatch):
+    # Few features are private, so the threads contend for shared records and slots.
+    monkeypatch.setattr(feature_space, "MAX_PRIVATE_COUNT", 50)
+    monkeypatch.setattr(pass_runner, "_MIN_UNSHUFFLED_ROW_COUNT", 10**6 * is_shuffled)
     data = create_data(loss, ["weights"], row_count=60_000, column_count=1000)
     job = Job(data, loss, worker_count=1, thread_count=4, gap=1e-12)
-    # Other features take most private numbers and slots, so the threads contend for shared ones.
-    job.assign_blocks([[]])
-    job.solvers[0] = WorkerSolver(job.problem.dense_features, Threads(4))
-    for table in (job.solvers[0].matrix.numbering, job.solvers[0].matrix.slots):
-        table.number_features(np.arange(1000, 1000 + PRIVATE_COUNT - 50, dtype=np.uint32))
-    job.assign_blocks([list(data.blocks)])
     check_rounds(job, 3)
     assert job.run_round().reports[0].thread_count == 4
 
@@ -58,17 +55,14 @@ def test_sums_are_exact_with_moved_blocks_and_absent_and_slow_workers(loss):
     Reference(job).check_sums(job.head)
 
 
-def test_sums_are_exact_for_blocks_that_were_packed_together():
+@pytest.mark.parametrize("l1", [0, 0.1])
+def test_sums_are_exact_for_blocks_with_different_dictionaries(l1):
     data = create_data("logistic", ["weights", "base_margins", "sampling"], column_count=300)
-    job = Job(data, "logistic", worker_count=1)
-    expected = job.solvers[0].matrix.blocks
-    job.solvers[0] = WorkerSolver(job.problem.dense_features, Threads())
-    row_counts = {key: rows.row_count for key, rows in data.blocks.items()}
-    matrix = job.solvers[0].matrix
-    matrix.add_groups([BlockGroup(concatenate_rows(list(data.blocks.values())), row_counts)])
-    assert [block[2:] for block in matrix.blocks.values()] == [
-        block[2:] for block in expected.values()
-    ]
+    job = Job(data, "logistic", l1, worker_count=1)
+    for key, dictionary in zip(data.blocks, [None, EMPTY_DICTIONARY] * 4, strict=False):
+        job.packed_blocks[key] = pack_rows(data.blocks[key], dictionary)
+    job.assign_blocks([[]])
+    job.assign_blocks([list(data.blocks)])
     check_rounds(job, 3)
     record = job.run_round()
     value = Reference(job).compute_value(*job.get_sparse_model(record.base))

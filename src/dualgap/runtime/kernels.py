@@ -17,7 +17,13 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
 
         from dualgap.runtime.kernel_cache import enable_caching
 
-        kernel = numba.njit(nogil=True, error_model="numpy", **options)(function)
+        defaults = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True}
+        kernel = numba.njit(**defaults | options)(function)
+        # Numba would compile the kernel again for each constant that another kernel passes to it.
+        find_template = kernel.get_call_template
+        kernel.get_call_template = lambda arguments, keywords: find_template(
+            tuple(map(numba.types.unliteral, arguments)), keywords
+        )
         enable_caching(kernel)
         return cast(Function, kernel)
 
@@ -27,6 +33,9 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
 # Without _nrt=False, each call counts references to its arrays atomically, up to 7x slower.
 # With it, a kernel must not return an array: its caller would release a reference too many.
 compile_inline_kernel = compile_kernel(forceinline=True, _nrt=False)
+# Only a kernel may call these: Python would crash. They compile in half the time.
+compile_subroutine = compile_kernel(_nrt=False, no_cpython_wrapper=True)
+compile_inline_subroutine = compile_kernel(forceinline=True, _nrt=False, no_cpython_wrapper=True)
 
 
 def compile_lazy_kernel(function: Function) -> Function:

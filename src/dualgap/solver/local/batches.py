@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.runtime.intrinsics import prefetch_element
-from dualgap.runtime.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel, compile_subroutine
 from dualgap.solver.certificate.row_sums import (
     CURVATURE_SUM,
     DUAL_MAGNITUDE,
@@ -165,7 +165,7 @@ def _subtract_exactly(left: float, right: float) -> tuple[float, float]:
     return difference, (difference + rounded_right - left) + (right - rounded_right)
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def add_row_sums(
     settings: RowSettings, repair: DualRepair, size: int, batch: Floats, sums: Floats
 ) -> None:
@@ -206,7 +206,7 @@ def add_row_sums(
         sums[index] += sum_elements(batch, _TERMS + index * BATCH_SIZE, size)
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def sum_dense_products(
     batch: Floats, field: int, size: int, values: Floats, scales: ProductScales
 ) -> tuple[int, int]:
@@ -219,7 +219,7 @@ def sum_dense_products(
     return high_sum, low_sum
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _transform_nonzeros(transposed: Floats, dense: Floats, size: int, result: Floats) -> None:
     for index in range(size):
         for lane in range(transposed.shape[1]):

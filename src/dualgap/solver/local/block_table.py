@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -47,14 +47,26 @@ class CorruptBlockError(StateMismatchError):
         self.key = key
 
 
+class PageSource(Protocol):
+    """The mapped pages of a block that does not stay in memory."""
+
+    def prefetch_pages(self) -> None: ...
+
+    def release_pages(self) -> None: ...
+
+
 class PackedBlock:
     """A block whose digest has been verified. content may be mapped from a file.
 
-    source is for the owner of that file, which stays mapped while this object exists.
+    A block with a source is streamed: see windows.py.
     """
 
     def __init__(
-        self, content: Buffer, dictionary: Dictionary, label_index: int = 0, source: object = None
+        self,
+        content: Buffer,
+        dictionary: Dictionary,
+        label_index: int = 0,
+        source: PageSource | None = None,
     ) -> None:
         self.content, self.dictionary, self.source = content, dictionary, source
         self.header, self.label_index = read_header(content), label_index

@@ -25,7 +25,7 @@ from dualgap.runtime.intrinsics import (
     get_array_address,
     prefetch_address,
 )
-from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel, compile_subroutine
 from dualgap.solver.kernels.arrays import Floats, Integers, Records
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.vectors import (
@@ -197,7 +197,7 @@ def visit_tiles(
     return row_count
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _select_progress(progress: Progress, start: float, length: float) -> Progress:
     shared, shared_increase, private, private_increase = progress
     return Progress(
@@ -208,14 +208,14 @@ def _select_progress(progress: Progress, start: float, length: float) -> Progres
     )
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _match_margins(loss: int, size: int, batch: Floats) -> None:
     for index in range(size):
         dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
         batch[_MATCHING_MARGIN + index] = compute_matching_margin(loss, dual, batch[LABEL + index])
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _add_dense_changes(
     scales: Floats, size: int, batch: Floats, dense: Floats, sums: Integers
 ) -> None:
@@ -227,7 +227,7 @@ def _add_dense_changes(
         sums[1, column] += new[1] - old[1]
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _take_steps(
     settings: PassSettings,
     chunk: Chunk,
@@ -291,18 +291,18 @@ def _take_steps(
             _update_records(settings, chunk, start + index, old_dual, change, records, state)
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _prefetch_record(records: Any, number: Any) -> None:
     prefetch_address(get_array_address(records) + records.strides[0] * np.int64(number), True)
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _list_entries(chunk: Chunk, kind: int, row: int) -> range:
     ends = chunk.ends
     return range(np.uint64(ends[kind, np.uint64(row)]), np.uint64(ends[kind, np.uint64(row + 1)]))
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _sum_row(
     settings: PassSettings,
     chunk: Chunk,
@@ -351,7 +351,7 @@ def _select_records(records: SparseRecords, state: ThreadState, number: Any) -> 
     return records.slot_records if number >= SHARED else state.private
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _sum_private(records: Records, chunk: Chunk, row: int, progress: float) -> Sums:
     """The same as _add_entry for values of 1 and thresholds of 0, in vectors."""
     margin, fields, numbers = 0.0, create_zeros(np.float32, 4), chunk.private
@@ -371,7 +371,7 @@ def _sum_private(records: Records, chunk: Chunk, row: int, progress: float) -> S
     return margin, fields[_OFFSET] + progress * fields[_SLOPE], np.float64(fields[_GAIN])
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _add_entry(
     sums: Sums, record: Any, settings: PassSettings, value: float, progress: float
 ) -> Sums:
@@ -385,7 +385,7 @@ def _add_entry(
     return sums[0] + margin, sums[1] + value * change, sums[2] + curvature
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _update_records(
     settings: PassSettings,
     chunk: Chunk,
@@ -421,7 +421,7 @@ def _update_records(
             add_element(sums, 2 * index + 1, new[1] - old[1], is_cross_thread and is_slot)
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _measure_steps(settings: PassSettings, size: int, batch: Floats, measures: Floats) -> None:
     loss = settings.rows.loss
     for index in range(size):

@@ -26,7 +26,7 @@ from dualgap.runtime.intrinsics import (
     load_word,
     prefetch_to_level_2,
 )
-from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel, compile_subroutine
 from dualgap.solver.local.block_table import (
     DENSE,
     DENSE_FILTER_MASK,
@@ -84,13 +84,13 @@ def decode_chunk(table: BlockTable, visits: Visits, start: int, chunk: Chunk) ->
     return start
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _locate_offsets(table: BlockTable, tile: int) -> Any:
     address = table.blocks[np.uint64(tile >> TILE_SHIFT)].address
     return address + HEADER_SIZE + 4 * (tile & TILE_MASK)
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _prefetch_tiles(table: BlockTable, visits: Visits, index: int) -> None:
     """Each of the three stages reads what an earlier call has fetched."""
     tiles, last = visits.tiles, len(visits.tiles) - 1
@@ -106,7 +106,7 @@ def _prefetch_tiles(table: BlockTable, visits: Visits, index: int) -> None:
         prefetch_to_level_2(address + first + line)
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: int) -> int:
     """Append the tile's rows to the first rows of chunk. Return their total, or -1."""
     block, index = table.blocks[np.uint64(tile >> TILE_SHIFT)], tile & TILE_MASK
@@ -139,7 +139,7 @@ def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: i
     return _merge_lists(table, starts, has_exceptions, column_count, mask, size, chunk, first)
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _unpack_lists(
     table: BlockTable, block: Any, position: int, end: int, size: int, chunk: Chunk
 ) -> tuple[int, tuple[int, ...], bool]:
@@ -186,7 +186,7 @@ def _unpack_lists(
     return position, starts, union >= SHARED or block.has_uncoded_dense != 0
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _unpack_fields(
     table: BlockTable,
     block: Any,
@@ -237,7 +237,7 @@ def _unpack_fields(
     return column_count if position <= end else -1
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _search_dense_keys(keys: Any, feature: int) -> int:
     low, high = 0, len(keys) - 1
     while low < high:
@@ -246,7 +246,7 @@ def _search_dense_keys(keys: Any, feature: int) -> int:
     return DENSE + (keys[low] & TARGET_MASK) if keys[low] >> 32 == feature else SHARED + feature
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _find_target(table: BlockTable, feature: int) -> int:
     """Return the target of an uncoded feature."""
     if table.dense_filter[np.uint64(feature & DENSE_FILTER_MASK)]:
@@ -254,7 +254,7 @@ def _find_target(table: BlockTable, feature: int) -> int:
     return SHARED + feature
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _append_items(target: int, source: int, count: int) -> tuple[int, int]:
     """Copy count uint32, and up to 16 more. Return the addresses after them."""
     copy_line(target, source)
@@ -264,7 +264,7 @@ def _append_items(target: int, source: int, count: int) -> tuple[int, int]:
     return target + 4 * count, source + 4 * count
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _add_entry(chunk: Chunk, row: int, ends: Any, target: int, value: float) -> Any:
     """Return the three ends after the entry."""
     private, shared, valued = ends
@@ -282,7 +282,7 @@ def _add_entry(chunk: Chunk, row: int, ends: Any, target: int, value: float) -> 
     return private, shared, valued
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _move_exceptions(table: BlockTable, chunk: Chunk, row: int, firsts: Any, ends: Any) -> Any:
     """Move each binary entry of the last row to where its target belongs. Return the new ends."""
     private_end, shared_end, _ = ends
@@ -295,7 +295,7 @@ def _move_exceptions(table: BlockTable, chunk: Chunk, row: int, firsts: Any, end
     return ends
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _merge_lists(
     table: BlockTable,
     starts: tuple[int, ...],
