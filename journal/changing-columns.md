@@ -31,6 +31,16 @@ Importing the unchanged window again took 0.47 to 0.67 s in both cases. These ar
   an older model. Stored entries have no column, so the evaluation is refused. Adding those weights in file scoring too would have made the paths agree on worse predictions.
 - **A struct column of the null type** is stored as a column without a type. It is now replaced by its fields, also without `--feature-columns`.
 
+## Holdouts with other columns
+
+Both refusals stopped `examples/pipeline.sh` in the hour in which a column appeared: the holdout is the newest hour, so it has the column first, and a holdout that is kept lacks it afterwards.
+
+| Case | Decision |
+|---|---|
+| The holdout lacks a feature | It is missing, as in the older training rows and in a scored file without the column. `evaluate` reports it. Reading the stored files again under `--replace` was rejected, because the same command would backfill a whole training window |
+| The holdout has an unknown feature | A validation accepts it. Its keys collide as unseen values of any column do, and the job only ranks penalties. `evaluate --dataset` still refuses it, because a release gate must see the metrics of serving |
+| Two training datasets differ in their columns | Accepted if their event times do not overlap, because they then share no row |
+
 ## Open
 
 - Comparing an older model with a holdout dataset that has gained a column needs the files.

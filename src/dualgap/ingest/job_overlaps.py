@@ -1,5 +1,6 @@
 """Checks that no rows would count twice in a job."""
 
+import math
 from collections.abc import Mapping, Sequence
 from itertools import combinations
 
@@ -46,23 +47,33 @@ def _find_partial_copy(partitions: Sequence[Partition]) -> Overlap | None:
 def _describe_other_columns(
     partitions: Sequence[Partition], datasets: Mapping[str, Dataset]
 ) -> str:
-    """Rows that were read with other columns are comparable only by an import, which has a file."""
+    """Rows that were read with other columns are comparable only by an import, which has a file.
+
+    Rows of different times are different rows.
+    """
     unassigned = {part.identity for part in partitions if not part.is_appended}
-    groups: dict[tuple[str, FeatureSpecification], Partition] = {}
+    groups: dict[tuple[str, FeatureSpecification], list[Partition]] = {}
     for name, dataset in datasets.items():
         for part in dataset.partitions:
             if part.identity in unassigned:
                 unassigned.remove(part.identity)
-                groups.setdefault((name, dataset.get_specification(part)), part)
+                groups.setdefault((name, dataset.get_specification(part)), []).append(part)
     features = [
-        (name, part, specification.hashing.list_features())
-        for (name, specification), part in groups.items()
+        (name, parts[0], specification.hashing.list_features(), _get_span(parts, specification))
+        for (name, specification), parts in groups.items()
         if specification.hashing
     ]
     # The remedy names a stored dataset, preferably the one with the fewest features.
     features.sort(key=lambda item: (_is_temporary(item[0]), len(item[2])))
-    for (name, part, own), (other_name, other, others) in combinations(features, 2):
-        if name != other_name and own != others:
+    for (name, part, own, span), (other_name, other, others, other_span) in combinations(
+        features, 2
+    ):
+        if (
+            name != other_name
+            and own != others
+            and span[0] < other_span[1]
+            and other_span[0] < span[1]
+        ):
             return (
                 f"{part.name}: its features and those of {other.name!r} differ in "
                 f"{'; '.join(map(','.join, sorted(own ^ others)))}, so rows that they share would "
@@ -70,6 +81,16 @@ def _describe_other_columns(
                 f"rows, run `dualgap dataset accept-overlap {name}`"
             )
     return ""
+
+
+def _get_span(
+    partitions: Sequence[Partition], specification: FeatureSpecification
+) -> tuple[float, float]:
+    """Return the start and the end of the rows' times."""
+    starts = [start for part in partitions for start, _ in part.interval_row_counts]
+    if not (starts and specification.event_time):
+        return -math.inf, math.inf
+    return min(starts), max(starts) + specification.event_time.resolution
 
 
 def _is_temporary(name: str) -> bool:

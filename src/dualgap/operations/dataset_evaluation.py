@@ -26,25 +26,27 @@ def validate_dataset(
     require_same_specification(
         dataset.specification, specification, f"dataset {name!r}", "the model"
     )
+    if not any(partition.summary.row_count for partition in dataset.partitions):
+        raise InvalidInputError(f"dataset {name!r} has no rows")
+    if loss == "squared" and any(part.negative_sampling_rate != 1 for part in dataset.partitions):
+        raise InvalidInputError("a negative sampling rate needs loss=logistic or loss=hinge")
+
+
+def compare_features(name: str, dataset: Dataset, model: FeatureSpecification) -> list[str]:
+    """Return the model's columns and crosses that some partitions were read without.
+
+    Refuse stored features that the model lacks, because only the scoring of files can omit them.
+    """
     stored = set(map(dataset.get_specification, dataset.partitions))
     features = {names for item in stored for names in item.list_typed_features()}
-    if unknown := sorted(features - specification.list_typed_features()):
+    if unknown := sorted(features - model.list_typed_features()):
         raise ConflictError(
             f"dataset {name!r} has features of {'; '.join(map(','.join, unknown))}, which had no "
             "values in training, and in stored rows would get the weights of other features; "
             "evaluate the files, or import them into a new dataset whose --feature-columns and "
             "--cross omit these"
         )
-    if unread := sorted(set().union(*map(specification.list_features_absent_from, stored))):
-        raise ConflictError(
-            f"dataset {name!r} has partitions that were read without the model's features "
-            f"{'; '.join(map(','.join, unread))}; evaluate the files, or import them into a new "
-            "dataset with the model's --feature-columns and --cross"
-        )
-    if not any(partition.summary.row_count for partition in dataset.partitions):
-        raise InvalidInputError(f"dataset {name!r} has no rows")
-    if loss == "squared" and any(part.negative_sampling_rate != 1 for part in dataset.partitions):
-        raise InvalidInputError("a negative sampling rate needs loss=logistic or loss=hinge")
+    return sorted(map(",".join, set().union(*map(model.list_features_absent_from, stored))))
 
 
 async def evaluate_dataset(

@@ -231,7 +231,7 @@ def test_stored_rows_are_not_scored_with_a_column_that_the_model_lacks(
 
 @EXTENSIONS
 @pytest.mark.parametrize("absent_columns", [[], ["city"]], ids=["present", "absent"])
-def test_stored_rows_are_not_scored_without_a_feature_of_the_model(
+def test_feature_that_a_holdout_was_imported_without_is_missing_and_reported(
     shared_client, unique_name, write_table, extended, absent_columns
 ):
     client, name, holdout_name = shared_client, unique_name, f"{unique_name}-holdout"
@@ -240,18 +240,38 @@ def test_stored_rows_are_not_scored_without_a_feature_of_the_model(
     client.train_model(name, name, l2="1/n")
     holdout = create_hour(9).drop_columns(absent_columns)
     expected = score_everywhere(client, name, path := write_table("holdout", holdout), holdout)
+    narrow = holdout.select(["label", "user", "price"])
+    narrow_loss = compute_log_loss(narrow, predict_table(narrow, client.download_model(name)))
     for options in FIRST, extended:
         client.import_files(holdout_name, path, options)
-        with pytest.raises(ConflictError, match=r"without the model's features city.*new dataset"):
-            client.evaluate_version(name, holdout_name)
-    with pytest.raises(ConflictError, match="without the model's features"):
-        client.train_model(name, name, l2=["1/n", "3/n"], validation_dataset=holdout_name)
+        metrics = client.evaluate_version(name, holdout_name)
+        assert metrics["absent_features"] == ["city,user" if extended.crosses else "city"]
+        assert metrics["log_loss"] == pytest.approx(narrow_loss)
+    client.train_model(f"{name}-best", name, l2=["1/n", "3/n"], validation_dataset=holdout_name)
     client.delete_dataset(holdout_name)
     columns = extended.feature_columns or FIRST.feature_columns
     options = ReadOptions(feature_columns=columns, crosses=extended.crosses, feature_count=256)
     client.import_files(holdout_name, path, options)
     metrics = client.evaluate_version(name, holdout_name)
     assert metrics["log_loss"] == pytest.approx(compute_log_loss(holdout, expected))
+    assert "absent_features" not in metrics
+
+
+@EXTENSIONS
+def test_penalty_is_selected_on_a_holdout_that_is_the_first_to_have_a_feature(
+    shared_client, unique_name, write_table, extended
+):
+    client, name, holdout = shared_client, unique_name, create_hour(1)
+    first = ReadOptions(feature_columns=("user", "price"))
+    client.import_files(name, write_table("0", create_hour(0)), first)
+    client.import_files(f"{name}-holdout", write_table("earlier", create_hour(2)), first)
+    client.import_files(f"{name}-holdout", write_table("1", holdout), extended, replace=True)
+    version = client.train_model(
+        name, name, l2=["1/n", "9/n"], validation_dataset=f"{name}-holdout"
+    )
+    loss = min(item.holdout_loss for item in client.get_job(version.job).job.candidates)
+    predictions = predict_table(holdout, client.download_model(name))
+    assert loss == pytest.approx(compute_log_loss(holdout, predictions), rel=1e-3)
 
 
 @pytest.mark.parametrize("feature_columns", [(), ("user", "device")])

@@ -1,15 +1,18 @@
 """Reports the metrics of a model version on a stored dataset."""
 
+import logging
 import math
 from typing import Any
 
 from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, MissingBlobError, RetryTimeoutError
 from dualgap.model.metrics import report_metrics, validate_calibration_bins
-from dualgap.operations.dataset_evaluation import evaluate_dataset
+from dualgap.operations.dataset_evaluation import compare_features, evaluate_dataset
 from dualgap.protocol.api import GetDataset, GetVersion
 from dualgap.protocol.records import Dataset, Version
 from dualgap.runtime.concurrency import get_loop_time
+
+logger = logging.getLogger(__name__)
 
 
 async def read_version_and_dataset(
@@ -51,4 +54,12 @@ async def evaluate_version(
             deadline = min(deadline, get_loop_time() + connection.retry_timeout)
     validate_calibration_bins(result.metadata.objective.loss, calibration_bins)
     metrics = report_metrics(result.metadata, result.sums, calibration_bins)
+    if absent := compare_features(name, dataset, result.metadata.specification):
+        logger.warning(
+            "partitions that were imported without a feature count it as missing dataset=%s "
+            "features=%s",
+            name,
+            ";".join(absent),
+        )
+        metrics["absent_features"] = absent
     return {"version": version.version, **metrics}
