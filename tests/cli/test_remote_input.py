@@ -215,6 +215,7 @@ from dualgap.files import locations
 from dualgap.schema import specification
 from dualgap.ingest.source_files import describe_file, encode_file, inspect_file
 from dualgap.ingest.import_planning import plan_partitions
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 
 path, options = locations.parse_location(sys.argv[1]), specification.ReadOptions()
 (plan,) = plan_partitions([describe_file(path, "part", options)], [], 1.0, None, 0).values()
@@ -222,7 +223,7 @@ file_system, key = path._locate()
 with file_system.open_output_stream(key) as file:
     file.write(b"1 2:1")
 path = locations.parse_location(sys.argv[1])  # As if both versions had one modification time.
-list(encode_file(path, inspect_file(path, "part"), options, plan, 1))
+list(encode_file(path, inspect_file(path, "part"), options, plan, EMPTY_DICTIONARY, 1))
 """
 
 

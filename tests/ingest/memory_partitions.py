@@ -9,6 +9,7 @@ from dualgap.ingest.copies import find_copies
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
 from dualgap.ingest.segments import encode_segments
 from dualgap.protocol.records import BlockList, Partition
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import merge_summaries
 from dualgap.schema.specification import FeatureSpecification
@@ -34,7 +35,9 @@ class MemoryPartitions:
     ):
         source = SourceDescription(name, "", specification, len(keys), 0)
         plan = PartitionPlan(source, "", 1.0, 100, 0)
-        segments = list(encode_segments([create_keyed_rows(keys, labels)], plan, 1))
+        segments = list(
+            encode_segments([create_keyed_rows(keys, labels)], plan, EMPTY_DICTIONARY, 1)
+        )
         block_list = BlockList(
             tuple(block for segment in segments for block in segment.blocks),
             tuple(digest for segment in segments for digest in segment.row_digests),

@@ -14,7 +14,10 @@ from dualgap.client.session.connection import Connection
 from dualgap.cluster.ports import PortReservations
 from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.protocol.records import BlockList
-from dualgap.rows.blocks import decode_blocks
+from dualgap.storage.stored_blocks import (
+    BlockReader,
+    decode_stored_blocks,
+)
 from tests.helpers import DUALGAP_COMMAND, wait_until
 
 NODE_IDS = "a", "b", "c"
@@ -51,7 +54,9 @@ def read_stored_rows(client, partition):
         await client._connection.get_status()
         blobs = client._connection.blobs
         block_list = await blobs.get_record(partition.block_list, BlockList, READ_TIMEOUT)
-        return await blobs.get_ranges([item.location for item in block_list.blocks], READ_TIMEOUT)
+        return await BlockReader(blobs).read_blocks(
+            [item.location for item in block_list.blocks], READ_TIMEOUT
+        )
 
     def format_row(index):
         binary, valued = (
@@ -65,7 +70,7 @@ def read_stored_rows(client, partition):
 
     if not partition.summary.row_count:
         return ()
-    rows = decode_blocks(client._run_coroutine(read_blocks()))
+    rows = decode_stored_blocks(client._run_coroutine(read_blocks()))
     return tuple(map(format_row, range(rows.row_count)))
 
 

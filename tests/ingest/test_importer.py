@@ -7,6 +7,7 @@ from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.ingest import importer, segments
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
 from dualgap.rows.matrices import create_rows
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.runtime.concurrency import SendWindow
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
@@ -51,9 +52,14 @@ async def write_rows(blobs, monkeypatch):
     monkeypatch.setattr(segments, "RUN_ROW_COUNT", 1)
     monkeypatch.setattr(segments, "MAX_SEGMENT_BYTES", 1)
     rows = create_rows(np.eye(SEGMENT_COUNT), np.ones(SEGMENT_COUNT))
-    size = max(len(segment.content) for segment in segments.encode_segments([rows], PLAN, 1))
+    size = max(
+        len(segment.content)
+        for segment in segments.encode_segments([rows], PLAN, EMPTY_DICTIONARY, 1)
+    )
     blobs.import_window = SendWindow(4 * size)
-    await importer.write_segments(blobs, segments.encode_segments([rows], PLAN, 1), PLAN)
+    await importer.write_segments(
+        blobs, segments.encode_segments([rows], PLAN, EMPTY_DICTIONARY, 1), PLAN
+    )
 
 
 @use_virtual_time

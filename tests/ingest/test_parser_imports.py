@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from dualgap.formats.readers import ReadOptions
 from dualgap.ingest.source_files import describe_file, encode_file, inspect_file
 from dualgap.ingest.import_planning import plan_partitions
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 
 path, options = Path(sys.argv[1]), ReadOptions()
 (plan,) = plan_partitions([describe_file(path, "rows", options)], [], 1.0, None, 0).values()
 plan = replace(plan, rows_per_block=30)
-segment, _ = encode_file(path, inspect_file(path, "rows"), options, plan, 1)
+segment, _ = encode_file(path, inspect_file(path, "rows"), options, plan, EMPTY_DICTIONARY, 1)
 assert [block.row_count for block in segment.blocks] == [30, 30, 30, 10]
 print("numba" in sys.modules)
 """

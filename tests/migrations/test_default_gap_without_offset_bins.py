@@ -105,8 +105,8 @@ def test_all_small_blocks_are_read_in_batches(monkeypatch, unique_name, shared_c
     _, plan = client._run_coroutine(read_manifest(blobs, job.head))
     plan = structs.replace(plan, partitions=client.get_dataset(name).partitions)
     term = SimpleNamespace(blobs=blobs, read_block_table=BlockTableCache(blobs).read_table)
-    decode_blocks = mock.Mock(wraps=offset_sampling.decode_blocks)
-    monkeypatch.setattr(offset_sampling, "decode_blocks", decode_blocks)
+    decode_blocks = mock.Mock(wraps=offset_sampling.decode_stored_blocks)
+    monkeypatch.setattr(offset_sampling, "decode_stored_blocks", decode_blocks)
     monkeypatch.setattr(offset_sampling, "_BATCH_SIZE", batch_size)
     bins = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
     block_counts = [len(call.args[0]) for call in decode_blocks.call_args_list]

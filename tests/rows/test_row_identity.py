@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 import xxhash
 
-from dualgap.rows.blocks import decode_block, encode_block
 from dualgap.rows.matrices import create_rows
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
+from dualgap.rows.packed.encoder import encode_block
+from dualgap.rows.packed.reader import decode_block
 from dualgap.rows.row_identity import merge_sketches, sketch_rows
 from dualgap.rows.sparse_rows import slice_rows
 from dualgap.schema.specification import ColumnHashing, FeatureSpecification
@@ -65,7 +67,9 @@ def test_identity_does_not_depend_on_the_representation():
         base_margins=np.zeros(3),
     )
     assert compute_identity(valued) == compute_identity(rows)
-    assert compute_identity(decode_block(encode_block(rows))) == compute_identity(rows)
+    assert compute_identity(
+        decode_block(encode_block(rows, EMPTY_DICTIONARY), EMPTY_DICTIONARY)
+    ) == compute_identity(rows)
 
 
 @pytest.mark.parametrize("version", [1, 2])

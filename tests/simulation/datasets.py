@@ -8,10 +8,13 @@ import scipy.optimize
 import scipy.special
 
 from dualgap.protocol.records import BlockList, BlockReference, Partition
-from dualgap.rows.blocks import encode_block, split_into_blocks
+from dualgap.rows.blocks import split_into_blocks
 from dualgap.rows.matrices import create_rows
+from dualgap.rows.packed.dictionary import Dictionary, assemble_dictionary
+from dualgap.rows.packed.encoder import encode_block
 from dualgap.rows.row_identity import sketch_rows
 from dualgap.rows.summary import summarize_rows
+from dualgap.runtime.concurrency import gather_results
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import compute_digest
@@ -29,6 +32,16 @@ class EncodedPartition:
     partition: Partition
     segment: bytes
     block_list: BlockList
+    dictionary: Dictionary
+
+    async def write_blobs(self, blobs, write_sequence, timeout, put_segment=None):
+        await gather_results(
+            [
+                (put_segment or blobs.put_blob)(self.segment, write_sequence, timeout),
+                blobs.put_blob(self.dictionary.content, write_sequence, timeout),
+                blobs.put_record(self.block_list, write_sequence, timeout),
+            ]
+        )
 
 
 @functools.cache
@@ -48,21 +61,29 @@ def generate_arrays(identity):
 def encode_partition(identity):
     rows = create_rows(*generate_arrays(identity))
     blocks = list(split_into_blocks([rows], ROWS_PER_BLOCK))
-    contents = [encode_block(block) for block in blocks]
+    # p0 and p1 share a dictionary, and so do the others, so the deletion of one must retain it.
+    dictionary = assemble_dictionary([2.5], [0], range(1, PARTITION_SHAPES[identity][1] // 2 + 1))
+    contents = [encode_block(block, dictionary) for block in blocks]
     segment = b"".join(contents)
     references, offset = [], 0
     for block, content in zip(blocks, contents, strict=True):
         location = BlobRange(compute_digest(segment), offset, len(content), compute_digest(content))
         references.append(BlockReference(location, block.row_count, block.nonzero_count))
         offset += len(content)
-    block_list = BlockList(tuple(references))
+    block_list = BlockList(tuple(references), dictionary=dictionary.digest)
     digest, feature_count = compute_digest(encode_record(block_list)), PARTITION_SHAPES[identity][1]
     specification, summary = FeatureSpecification(), summarize_rows(rows)
     row_identity = sketch_rows(rows, specification)[0].create_identity(specification)
     partition = Partition(
-        identity, identity, digest, summary, feature_count, row_identity=row_identity
+        identity,
+        identity,
+        digest,
+        summary,
+        feature_count,
+        row_identity=row_identity,
+        dictionary=dictionary.digest,
     )
-    return EncodedPartition(partition, segment, block_list)
+    return EncodedPartition(partition, segment, block_list, dictionary)
 
 
 @functools.cache

@@ -97,11 +97,8 @@ class Workload:
             try:
                 write_segment = self._random.choice([blobs.put_blob, blobs.relay_blob])
                 await gather_results(
-                    [write_segment(item.segment, write_sequence, CALL_TIMEOUT) for item in encoded]
-                    + [
-                        blobs.put_record(item.block_list, write_sequence, CALL_TIMEOUT)
-                        for item in encoded
-                    ]
+                    item.write_blobs(blobs, write_sequence, CALL_TIMEOUT, write_segment)
+                    for item in encoded
                 )
                 await client.send_change(request, is_repeated=False)
                 return

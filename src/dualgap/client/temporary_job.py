@@ -34,7 +34,7 @@ def start_temporary_job(
 
     async def prefetch_files() -> None:
         await files.describe_files(locations)
-        files.start_prefetch(
+        await files.start_prefetch(
             plan_partitions(files.descriptions, (), sampling_rate, options.expected_partitions, 0)
         )
 

@@ -11,11 +11,11 @@ from typing import NamedTuple
 from dualgap.errors import MissingBlobError
 from dualgap.protocol.duplicates import get_rows_key
 from dualgap.protocol.records import BlockList, Partition
-from dualgap.rows.blocks import decode_block
 from dualgap.rows.row_identity import RowIdentity, merge_digests, sketch_rows
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.stored_blocks import BlockReader, decode_stored_blocks
 
 READ_TIMEOUT = 120.0
 # The start of each suffix of a path's last component, as in log.1.gz and log-20260101.
@@ -150,14 +150,15 @@ async def _read_digests(
     block_list = await blobs.get_record(partition.block_list, BlockList, READ_TIMEOUT)
     starts = [0, *itertools.accumulate(block.row_count for block in block_list.blocks)]
     digests = dict(zip(starts, (0, *block_list.row_digests), strict=False))
+    reader = BlockReader(blobs)
     for row_count in sorted(row_counts):
         while row_count not in digests:
             index = bisect_left(starts, row_count) - 1
             while starts[index] not in digests:  # Earlier releases stored no row_digests.
                 index -= 1
             start, stop = starts[index : index + 2]
-            (buffer,) = await blobs.get_ranges([block_list.blocks[index].location], READ_TIMEOUT)
-            rows = await run_blocking(decode_block, buffer)
+            blocks = await reader.read_blocks([block_list.blocks[index].location], READ_TIMEOUT)
+            rows = await run_blocking(decode_stored_blocks, blocks)
             _, block_digests = await run_blocking(sketch_rows, rows, specification)
             for count in (item - start for item in (*row_counts, stop) if start < item <= stop):
                 block_digest = int(block_digests[count])

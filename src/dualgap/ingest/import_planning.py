@@ -9,6 +9,7 @@ import xxhash
 
 from dualgap.protocol.duplicates import require_same_sampling_rate
 from dualgap.protocol.records import Partition
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.digests import Digest, compute_digest
 
@@ -80,6 +81,7 @@ class PartitionPlan(msgspec.Struct, frozen=True):
     traffic_fraction is a lower bound on the fraction of the import's rows that its writer sends.
     max_invalid_rows applies if it exceeds that of the import.
     earlier_specification lacks some columns or crosses of the source, and applies instead.
+    dictionary is that of all blocks. The caller has put it with write_sequence.
     """
 
     source: SourceDescription
@@ -91,6 +93,7 @@ class PartitionPlan(msgspec.Struct, frozen=True):
     traffic_fraction: float = msgspec.field(default=0.0, name="traffic_share")
     max_invalid_rows: int = 0
     earlier_specification: FeatureSpecification | None = None
+    dictionary: Digest = EMPTY_DICTIONARY.digest
 
 
 def compute_identities(

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Generator
 from functools import partial
 
@@ -11,6 +12,7 @@ from dualgap.errors import DualgapError, UnavailableError
 from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.protocol.api import AnnounceBlocks
 from dualgap.protocol.records import BlockList, BlockReference, Partition
+from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.row_identity import RowIdentity
 from dualgap.rows.summary import RowSummary, merge_summaries
 from dualgap.runtime.concurrency import get_loop_time, run_blocking
@@ -32,7 +34,7 @@ class Segment(msgspec.Struct, frozen=True):
     """A blob of consecutive encoded blocks, and the summary of their rows.
 
     Each of row_digests covers the partition up to the end of a block, and row_identity up to the
-    end of the segment.
+    end of the segment. interval_summaries has a summary for each time of the segment's rows.
     """
 
     content: memoryview
@@ -40,6 +42,7 @@ class Segment(msgspec.Struct, frozen=True):
     summary: RowSummary
     row_digests: list[int]
     row_identity: RowIdentity
+    interval_summaries: dict[int, RowSummary]
 
 
 Segments = Generator[Segment, None, None]
@@ -65,6 +68,16 @@ async def _retry_put(blobs: BlobClient, put: Callable[[float], Awaitable[Digest]
     return await retry_with_timeout(CONGESTED_PUT_TIMEOUT)
 
 
+async def write_dictionary(blobs: BlobClient, dictionary: Dictionary, write_sequence: int) -> None:
+    await _retry_put(blobs, partial(blobs.put_blob, dictionary.content, write_sequence))
+
+
+def _append_summary(summaries: list[RowSummary], summary: RowSummary) -> None:
+    summaries.append(summary)
+    if len(summaries) == MAX_SUMMARY_COUNT:
+        summaries[:] = [merge_summaries(summaries)]
+
+
 async def write_partition(
     blobs: BlobClient, read_segment: Callable[[], Awaitable[Segment | None]], plan: PartitionPlan
 ) -> Partition:
@@ -76,7 +89,8 @@ async def write_partition(
     put_blob = blobs.relay_blob if is_relayed else blobs.put_blob
     copy_count = 1 if is_relayed else blobs.server_set.replica_count
     blocks: list[BlockReference] = []
-    summaries = []
+    summaries: list[RowSummary] = []
+    summaries_by_interval = defaultdict[int, list[RowSummary]](list)
     row_digests: list[int] = []
     row_identity = None
 
@@ -90,9 +104,9 @@ async def write_partition(
     with TaskSet() as tasks:
         writes = CompletionQueue[None](tasks)
         while (segment := await read_segment()) is not None:
-            summaries.append(segment.summary)
-            if len(summaries) == MAX_SUMMARY_COUNT:
-                summaries = [merge_summaries(summaries)]
+            _append_summary(summaries, segment.summary)
+            for interval, summary in segment.interval_summaries.items():
+                _append_summary(summaries_by_interval[interval], summary)
             announcement = AnnounceBlocks(
                 plan.identity,
                 plan.negative_sampling_rate,
@@ -113,7 +127,13 @@ async def write_partition(
                 write.result()
         while writes.pending_count:
             (await writes.pop_task()).result()
-    block_list = BlockList(tuple(blocks), tuple(row_digests))
+    intervals = sorted(summaries_by_interval)
+    groups = [summaries_by_interval[interval] for interval in intervals]
+    block_list = BlockList(tuple(blocks), tuple(row_digests), plan.dictionary if blocks else "")
+    if len(intervals) > 1:
+        interval_summaries = await run_blocking(lambda: tuple(map(merge_summaries, groups)))
+        block_list = msgspec.structs.replace(block_list, interval_summaries=interval_summaries)
+    row_counts = (sum(summary.row_count for summary in group) for group in groups)
     digest = await _retry_put(blobs, partial(blobs.put_record, block_list, plan.write_sequence))
     summary = merge_summaries(summaries)
     feature_count = max(plan.source.feature_count, summary.feature_count)
@@ -125,6 +145,8 @@ async def write_partition(
         feature_count,
         plan.negative_sampling_rate,
         row_identity=row_identity,
+        dictionary=block_list.dictionary,
+        interval_row_counts=tuple(zip(intervals, row_counts, strict=True)),
     )
 
 

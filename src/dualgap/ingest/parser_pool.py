@@ -20,6 +20,7 @@ from dualgap.files.locations import parse_location
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.ingest.importer import Segment
 from dualgap.protocol.records import Partition
+from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.schema.specification import ReadOptions
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.frames import REQUEST, allocate_buffer
@@ -47,6 +48,14 @@ class DescribeFiles(Request[tuple[SourceFile, SourceDescription | None]], frozen
     expired_keys: frozenset[int] = frozenset()
 
 
+class SampleFile(Request[SampleCounts], frozen=True, tag=True):
+    """Count the features and numbers of the file's first row_count rows."""
+
+    file: SourceFile
+    options: ReadOptions
+    row_count: int
+
+
 class ParseResult(NamedTuple):
     """The fields of a partition that only the parser knows."""
 
@@ -64,6 +73,7 @@ class ParseFile(Request[Segment | ParseResult], frozen=True, tag=True):
     file: SourceFile
     options: ReadOptions
     plan: PartitionPlan
+    dictionary: bytes
     thread_count: int
 
 
@@ -122,8 +132,8 @@ class ParserPool:
 
 def _format_request(request: Request[Reply]) -> str:
     """Omit the queries of URIs, which may contain tokens."""
-    assert isinstance(request, ListFiles | DescribeFiles | ParseFile)
-    paths = [request.file.name] if isinstance(request, ParseFile) else request.paths
+    assert isinstance(request, ListFiles | DescribeFiles | SampleFile | ParseFile)
+    paths = [request.file.name] if isinstance(request, SampleFile | ParseFile) else request.paths
     names = ", ".join(str(parse_location(os.fsdecode(path))) for path in paths)
     return f"{type(request).__name__} of {names}"
 

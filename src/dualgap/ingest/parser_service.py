@@ -1,5 +1,6 @@
 """Serves the requests of parser_pool.py in a parser process."""
 
+import functools
 import os
 import socket
 from collections.abc import Iterator
@@ -12,21 +13,24 @@ from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.files.listing import list_files, require_unmoved, select_distinct_files
 from dualgap.files.locations import format_location, parse_location
 from dualgap.formats.tables.hashing_kernels import load_hashing_kernels
-from dualgap.ingest.parser_pool import HEADER, DescribeFiles, ListFiles, ParseFile
+from dualgap.ingest.parser_pool import HEADER, DescribeFiles, ListFiles, ParseFile, SampleFile
 from dualgap.ingest.source_files import (
     describe_file,
     encode_file,
     inspect_file,
+    sample_file,
 )
-from dualgap.rows.blocks import encode_block
 from dualgap.rows.normalization import normalize_rows
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, decode_dictionary
+from dualgap.rows.packed.encoder import encode_block
 from dualgap.rows.row_identity import sketch_rows
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import encode_error
 
 # The caller's working directory, and its request.
-_DECODER = msgspec.msgpack.Decoder(tuple[bytes, ListFiles | DescribeFiles | ParseFile])
+_DECODER = msgspec.msgpack.Decoder(tuple[bytes, ListFiles | DescribeFiles | SampleFile | ParseFile])
+_decode_dictionary = functools.lru_cache(maxsize=1)(decode_dictionary)
 
 
 def serve_requests(connection: socket.socket) -> None:
@@ -57,7 +61,7 @@ def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
 
 
 def _compute_replies(
-    request: ListFiles | DescribeFiles | ParseFile,
+    request: ListFiles | DescribeFiles | SampleFile | ParseFile,
 ) -> Iterator[object]:
     match request:
         case ListFiles(paths):
@@ -78,13 +82,16 @@ def _compute_replies(
                     require_unmoved(path, expected[name])
                 elif inspect_file(path, file.name) != file:
                     raise InvalidInputError(f"{path} was modified during the import")
-        case ParseFile(file, options, plan, thread_count):
-            yield from encode_file(parse_location(file.name), file, options, plan, thread_count)
+        case SampleFile(file, options, row_count):
+            yield sample_file(parse_location(file.name), options, row_count)
+        case ParseFile(file, options, plan, content, thread_count):
+            path, dictionary = parse_location(file.name), _decode_dictionary(content)
+            yield from encode_file(path, file, options, plan, dictionary, thread_count)
 
 
 def load_kernels() -> None:
     """Load Numba and the kernels that sort, encode and hash rows, for children to inherit."""
     rows, _ = normalize_rows(np.array([0, 2]), np.array([1, 0]), np.ones(2), np.ones(1))
-    encode_block(rows)
+    encode_block(rows, EMPTY_DICTIONARY)
     load_hashing_kernels()
     sketch_rows(rows, FeatureSpecification())

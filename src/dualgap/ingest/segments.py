@@ -1,15 +1,22 @@
 """Encodes a stream of rows as blocks, and packs the blocks into segments."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
+import numpy as np
+
+from dualgap.errors import InvalidInputError
 from dualgap.formats.readers import MAX_THREAD_COUNT
 from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.ingest.importer import Segment, Segments
 from dualgap.protocol.records import BlockReference
-from dualgap.rows.blocks import encode_block, split_into_blocks
+from dualgap.rows.blocks import split_into_blocks
+from dualgap.rows.packed.dictionary import Dictionary
+from dualgap.rows.packed.encoder import encode_block
+from dualgap.rows.packed.layout import MAX_ATTRIBUTE_VALUE_COUNT
 from dualgap.rows.row_identity import (
     RowIdentity,
     RowSketch,
@@ -17,7 +24,7 @@ from dualgap.rows.row_identity import (
     merge_sketches,
     sketch_rows,
 )
-from dualgap.rows.sparse_rows import Rows, slice_rows
+from dualgap.rows.sparse_rows import Rows, slice_rows, take_rows
 from dualgap.rows.summary import RowSummary, merge_summaries, summarize_rows
 from dualgap.runtime.parallel import run_in_order
 from dualgap.storage.blob_client import BlobRange
@@ -36,17 +43,23 @@ class _EncodedRun:
     summary: RowSummary
     sketch: RowSketch
     digests: list[int]
+    interval_summaries: dict[int, RowSummary]
 
 
-def encode_segments(batches: Iterable[Rows], plan: PartitionPlan, thread_count: int) -> Segments:
+def encode_segments(
+    batches: Iterable[Rows], plan: PartitionPlan, dictionary: Dictionary, thread_count: int
+) -> Segments:
     """A segment exceeds MAX_SEGMENT_BYTES only if it is one run, which has a block's size limit."""
+    assert dictionary.digest == plan.dictionary
     rows_per_block, specification = plan.rows_per_block, plan.source.specification
     runs = split_into_blocks(batches, rows_per_block * max(1, RUN_ROW_COUNT // rows_per_block))
-    tasks = (partial(_encode_run, rows, plan) for rows in runs)
+    tasks = (partial(_encode_run, rows, plan, dictionary) for rows in runs)
     members: list[_EncodedRun] = []
     digests: list[int] = []
-    byte_count, sketch = 0, None
+    byte_count, sketch, intervals = 0, None, set[int]()
     for run in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
+        intervals.update(run.interval_summaries)
+        _limit_interval_count(len(intervals), plan)
         run_byte_count = sum(len(content) for content, _, _ in run.blocks)
         if sketch and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
             yield _pack_segment(members, digests, sketch.create_identity(specification))
@@ -60,13 +73,40 @@ def encode_segments(batches: Iterable[Rows], plan: PartitionPlan, thread_count: 
         yield _pack_segment(members, digests, sketch.create_identity(specification))
 
 
-def _encode_run(rows: Rows, plan: PartitionPlan) -> _EncodedRun:
+def _encode_run(rows: Rows, plan: PartitionPlan, dictionary: Dictionary) -> _EncodedRun:
+    summary = summarize_rows(rows)
+    interval_summaries = _summarize_intervals(rows, summary, plan)
     starts = range(0, rows.row_count, plan.rows_per_block)
     parts = (slice_rows(rows, start, start + plan.rows_per_block) for start in starts)
-    blocks = [(encode_block(part), part.row_count, part.nonzero_count) for part in parts]
+    blocks = [
+        (encode_block(part, dictionary), part.row_count, part.nonzero_count) for part in parts
+    ]
     sketch, digests = sketch_rows(rows, plan.source.specification)
     block_digests = digests[[*starts[1:], rows.row_count]].tolist()
-    return _EncodedRun(blocks, summarize_rows(rows), sketch, block_digests)
+    return _EncodedRun(blocks, summary, sketch, block_digests, interval_summaries)
+
+
+def _summarize_intervals(
+    rows: Rows, summary: RowSummary, plan: PartitionPlan
+) -> dict[int, RowSummary]:
+    """summary is that of all rows."""
+    if rows.times is None:
+        return {}
+    intervals, counts = np.unique(rows.times, return_counts=True)
+    _limit_interval_count(len(intervals), plan)
+    if len(intervals) == 1:
+        return {int(intervals[0]): summary}
+    rows = take_rows(rows, np.argsort(rows.times, kind="stable"))
+    parts = (slice_rows(rows, *bounds) for bounds in pairwise([0, *counts.cumsum()]))
+    return dict(zip(intervals.tolist(), map(summarize_rows, parts), strict=True))
+
+
+def _limit_interval_count(count: int, plan: PartitionPlan) -> None:
+    if count > MAX_ATTRIBUTE_VALUE_COUNT:
+        raise InvalidInputError(
+            f"{plan.source.name}: the times of its rows are in over {MAX_ATTRIBUTE_VALUE_COUNT:,} "
+            "intervals; use a coarser --time-resolution, or split the file"
+        )
 
 
 def _pack_segment(runs: list[_EncodedRun], digests: list[int], identity: RowIdentity) -> Segment:
@@ -80,4 +120,9 @@ def _pack_segment(runs: list[_EncodedRun], digests: list[int], identity: RowIden
         references.append(BlockReference(location, row_count, nonzero_count))
         offset += len(content)
     summary = merge_summaries(run.summary for run in runs)
-    return Segment(memoryview(segment), tuple(references), summary, digests, identity)
+    groups = defaultdict(list)
+    for run in runs:
+        for interval, interval_summary in run.interval_summaries.items():
+            groups[interval].append(interval_summary)
+    intervals = {interval: merge_summaries(group) for interval, group in groups.items()}
+    return Segment(memoryview(segment), tuple(references), summary, digests, identity, intervals)

@@ -1,5 +1,6 @@
 """Identifies and encodes the files of an import."""
 
+import logging
 import os
 from collections.abc import Iterator
 from functools import partial
@@ -26,6 +27,9 @@ from dualgap.ingest.import_planning import (
 from dualgap.ingest.importer import Segment
 from dualgap.ingest.parser_pool import ParseResult
 from dualgap.ingest.segments import encode_segments
+from dualgap.rows.blocks import split_into_blocks
+from dualgap.rows.packed.dictionary import Dictionary, SampleCounts, count_sample
+from dualgap.rows.sparse_rows import EMPTY_ROWS
 from dualgap.runtime.parallel import run_in_order
 from dualgap.schema.specification import (
     DEFAULT_VECTOR_COLUMN,
@@ -115,8 +119,26 @@ def _list_default_fields(
         yield "vector_column"
 
 
+def sample_file(path: Location, options: ReadOptions, row_count: int) -> SampleCounts:
+    """Count the first rows. Only encode_file reports invalid ones, so that they appear once."""
+    logging.disable(logging.WARNING)
+    try:
+        batches = read_source(open_source(path, options), 1)
+        rows = next(split_into_blocks(batches, row_count), EMPTY_ROWS)
+    except InvalidInputError:
+        rows = EMPTY_ROWS
+    finally:
+        logging.disable(logging.NOTSET)
+    return count_sample(rows)
+
+
 def encode_file(
-    path: Location, file: SourceFile, options: ReadOptions, plan: PartitionPlan, thread_count: int
+    path: Location,
+    file: SourceFile,
+    options: ReadOptions,
+    plan: PartitionPlan,
+    dictionary: Dictionary,
+    thread_count: int,
 ) -> Iterator[Segment | ParseResult]:
     """Raises at the end if the file has changed since inspect_file, and so since it was hashed."""
     max_invalid_rows = max(options.max_invalid_rows, plan.max_invalid_rows)
@@ -126,7 +148,7 @@ def encode_file(
             source.specification, plan.source.specification, str(path), "the import"
         )
     source.specification = plan.earlier_specification or source.specification
-    yield from encode_segments(read_source(source, thread_count), plan, thread_count)
+    yield from encode_segments(read_source(source, thread_count), plan, dictionary, thread_count)
     path = parse_location(format_location(path))
     if inspect_file(path, file.name) != file or plan.source.revision != read_revision(path):
         raise InvalidInputError(f"{path} was modified during the import")

@@ -12,11 +12,11 @@ from numpy.typing import NDArray
 from dualgap.checkpoints.committed_state import SHARD_TIMEOUT
 from dualgap.coordinator.state.term import Term
 from dualgap.protocol.records import BlockReference, Partition
-from dualgap.rows.blocks import decode_blocks
 from dualgap.rows.offset_statistics import Floats, OffsetBin, create_offset_bins
 from dualgap.rows.sampling import ClassLabels
 from dualgap.rows.summary import RowSummary, get_offset_bins, merge_summaries, scale_summary
 from dualgap.runtime.concurrency import map_concurrently, run_blocking
+from dualgap.storage.stored_blocks import BlockReader, StoredBlock, decode_stored_blocks
 from dualgap.training.block_table import BlockTable
 from dualgap.training.manifest import Plan
 from dualgap.training.planning import merge_offset_bins
@@ -46,10 +46,12 @@ async def estimate_missing_offset_bins(term: Term, plan: Plan) -> tuple[OffsetBi
     block_ids = np.flatnonzero(np.isin(table.partition_indices, indices))
     sampled_ids, factors = _sample_blocks(plan, table, block_ids)
 
+    reader = BlockReader(term.blobs)
+
     def summarize_batch(
-        batch: NDArray[np.int64], contents: Sequence[bytes | memoryview]
+        batch: NDArray[np.int64], blocks: Sequence[StoredBlock]
     ) -> dict[float, tuple[OffsetBin, ...]]:
-        rows, row_counts = decode_blocks(contents), table.row_counts[batch]
+        rows, row_counts = decode_stored_blocks(blocks), table.row_counts[batch]
         offsets = np.zeros(rows.row_count) if rows.base_margins is None else rows.base_margins
         weights = rows.weights * np.repeat(factors[batch], row_counts)
         row_rates = np.repeat(table.sampling_rates[batch], row_counts)
@@ -62,8 +64,8 @@ async def estimate_missing_offset_bins(term: Term, plan: Plan) -> tuple[OffsetBi
             msgspec.msgpack.decode(reference, type=BlockReference).location
             for reference in table.references[batch]
         ]
-        contents = await term.blobs.get_ranges(locations, SHARD_TIMEOUT)
-        return await run_blocking(summarize_batch, batch, contents)
+        blocks = await reader.read_blocks(locations, SHARD_TIMEOUT)
+        return await run_blocking(summarize_batch, batch, blocks)
 
     sampled_ids = sampled_ids[np.lexsort((sampled_ids, table.sampling_rates[sampled_ids]))]
     sizes = (table.row_counts + table.nonzero_counts)[sampled_ids]

@@ -4,13 +4,12 @@ import functools
 import itertools
 
 from dualgap.protocol.records import BlockList, Partition
-from dualgap.rows.blocks import decode_blocks
 from dualgap.rows.feature_sketch import merge_feature_sketches, sketch_features
 from dualgap.rows.row_identity import RowIdentity, RowSketch, merge_sketches, sketch_rows
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.digests import Buffer
+from dualgap.storage.stored_blocks import BlockReader, StoredBlock, decode_stored_blocks
 
 READ_TIMEOUT = 120.0
 BATCH_BYTE_COUNT = 2**22
@@ -21,8 +20,8 @@ async def sketch_partition(
 ) -> tuple[RowIdentity, bytes]:
     """Read all blocks of a partition that has rows."""
 
-    def sketch_blocks(buffers: list[Buffer]) -> tuple[RowSketch, bytes]:
-        rows = decode_blocks(buffers)
+    def sketch_blocks(blocks: list[StoredBlock]) -> tuple[RowSketch, bytes]:
+        rows = decode_stored_blocks(blocks)
         features = sketch_features(rows.binary_indices, rows.valued_indices)
         return sketch_rows(rows, specification)[0], features
 
@@ -30,8 +29,9 @@ async def sketch_partition(
     locations = [block.location for block in block_list.blocks]
     stops = itertools.accumulate(location.length for location in locations)
     batches = itertools.groupby(locations, lambda _: next(stops) // BATCH_BYTE_COUNT)
+    reader = BlockReader(blobs)
     sketches = [
-        await run_blocking(sketch_blocks, await blobs.get_ranges(list(batch), READ_TIMEOUT))
+        await run_blocking(sketch_blocks, await reader.read_blocks(list(batch), READ_TIMEOUT))
         for _, batch in batches
     ]
     sketch = await run_blocking(functools.reduce, merge_sketches, [rows for rows, _ in sketches])

@@ -44,6 +44,7 @@ from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.stored_blocks import BlockReader, StoredBlock
 from dualgap.training.manifest import Block, Manifest, create_weight_index, select_block
 
 READ_TIMEOUT = 60.0
@@ -63,7 +64,7 @@ class AuditTasks:
     def __init__(
         self,
         blobs: BlobClient,
-        rows: BlobClient | BlockCache,
+        rows: BlockReader | BlockCache,
         models: ModelCache,
         thread_count: int,
     ) -> None:
@@ -141,7 +142,7 @@ class AuditTasks:
             audit_shard, shard, total, base, manifest.base_solver, manifest.step
         )
 
-    async def _read_rows(self, blocks: Sequence[Block]) -> list[Buffer]:
+    async def _read_rows(self, blocks: Sequence[Block]) -> list[StoredBlock]:
         locations = [block.reference.location for block in blocks]
-        read = partial(self._rows.get_ranges, locations, READ_TIMEOUT)
+        read = partial(self._rows.read_blocks, locations, READ_TIMEOUT)
         return await retry_unavailable(read, RETRY_TIMEOUT)

@@ -2,13 +2,12 @@
 
 from collections.abc import Iterable, Sequence
 
-from dualgap.rows.blocks import decode_block, decode_blocks
 from dualgap.rows.sampling import correct_rows
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.fingerprints import compute_decoded_fingerprints
 from dualgap.solver.local.matrix import BlockGroup
-from dualgap.storage.digests import Buffer
+from dualgap.storage.stored_blocks import StoredBlock, decode_stored_blocks
 from dualgap.training.manifest import Block
 
 GROUP_BYTES = 2**20
@@ -17,12 +16,12 @@ SCAN_BATCH_SIZE = 2_000_000
 
 
 def decode_groups(
-    blocks: Sequence[Block], buffers: Sequence[Buffer], threads: Threads
+    blocks: Sequence[Block], buffers: Sequence[StoredBlock], threads: Threads
 ) -> list[BlockGroup]:
     contents = {block.key: buffer for block, buffer in zip(blocks, buffers, strict=True)}
 
     def decode_group(members: list[Block]) -> BlockGroup:
-        rows = decode_blocks([contents[block.key] for block in members])
+        rows = decode_stored_blocks([contents[block.key] for block in members])
         keys = [block.key for block in members]
         row_counts = [block.reference.row_count for block in members]
         columns = row_counts, compute_decoded_fingerprints(rows, row_counts)
@@ -59,10 +58,12 @@ def batch_blocks(blocks: Iterable[Block], batch_size: int = SCAN_BATCH_SIZE) -> 
 
 
 def decode_batch(
-    blocks: Sequence[Block], contents: Sequence[Buffer], class_labels: tuple[float, float] | None
+    blocks: Sequence[Block],
+    contents: Sequence[StoredBlock],
+    class_labels: tuple[float, float] | None,
 ) -> Rows:
     """Decode blocks, and weight their negatives by the inverse of their sampling rates."""
-    parts = list(map(decode_block, contents))
+    parts = [decode_stored_blocks([content]) for content in contents]
     for index, block in enumerate(blocks):
         if class_labels is not None and block.negative_sampling_rate != 1:
             parts[index] = correct_rows(parts[index], class_labels, block.negative_sampling_rate)

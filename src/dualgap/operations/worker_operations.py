@@ -11,6 +11,7 @@ from dualgap.model.linear_model import ModelMetadata
 from dualgap.model.metrics import MetricSums
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import Partition, Version
+from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.schema.specification import ReadOptions
 from dualgap.solver.certificate.audit import RowAudit, ShardAudit
 from dualgap.storage.digests import Digest
@@ -58,6 +59,15 @@ class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):
     operation_id: str
     file: SourceFile
     options: ReadOptions
+
+
+class SampleWorkerFile(Request[SampleCounts | None], frozen=True):
+    has_idle_timeout = True
+
+    operation_id: str
+    file: SourceFile
+    options: ReadOptions
+    row_count: int
 
 
 class ImportWorkerFile(Request[Partition | None], frozen=True):

@@ -66,6 +66,10 @@ class Rows:
         return list(zip(features.tolist(), maxima.tolist(), strict=True))
 
 
+_NO_ENTRIES = np.zeros(1, np.int64), np.empty(0, np.int32)
+EMPTY_ROWS = Rows(*_NO_ENTRIES, *_NO_ENTRIES, np.empty(0), np.empty(0), np.empty(0))
+
+
 def concatenate_rows(parts: Sequence[Rows]) -> Rows:
     """Return the rows of all parts in order. A single part is returned without a copy.
 
@@ -166,20 +170,32 @@ def slice_rows(rows: Rows, start: int, stop: int) -> Rows:
 
 def select_rows(rows: Rows, is_selected: NDArray[np.bool_]) -> Rows:
     """Return a copy of the rows for which is_selected is true."""
-    binary_lengths, valued_lengths = np.diff(rows.binary_offsets), np.diff(rows.valued_offsets)
-    valued_entries = is_selected.repeat(valued_lengths)
+    return take_rows(rows, np.flatnonzero(is_selected))
+
+
+def take_rows(rows: Rows, order: NDArray[np.int64]) -> Rows:
+    """Return a copy of the rows with the indices in order."""
+
+    def list_entries(offsets: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        lengths = np.diff(offsets)[order]
+        new_offsets = np.append(0, lengths.cumsum())
+        shifts = (offsets[order] - new_offsets[:-1]).repeat(lengths)
+        return new_offsets, shifts + np.arange(len(shifts))
+
+    binary_offsets, binary_entries = list_entries(rows.binary_offsets)
+    valued_offsets, valued_entries = list_entries(rows.valued_offsets)
     return Rows(
-        np.append(0, binary_lengths[is_selected].cumsum()),
-        rows.binary_indices[is_selected.repeat(binary_lengths)],
-        np.append(0, valued_lengths[is_selected].cumsum()),
+        binary_offsets,
+        rows.binary_indices[binary_entries],
+        valued_offsets,
         rows.valued_indices[valued_entries],
         rows.values[valued_entries],
-        rows.labels[is_selected],
-        rows.weights[is_selected],
-        None if rows.base_margins is None else rows.base_margins[is_selected],
-        None if rows.times is None else rows.times[is_selected],
-        tuple(labels[is_selected] for labels in rows.extra_labels),
-        tuple(Attribute(values, indices[is_selected]) for values, indices in rows.attributes),
+        rows.labels[order],
+        rows.weights[order],
+        None if rows.base_margins is None else rows.base_margins[order],
+        None if rows.times is None else rows.times[order],
+        tuple(labels[order] for labels in rows.extra_labels),
+        tuple(Attribute(values, indices[order]) for values, indices in rows.attributes),
     )
 
 

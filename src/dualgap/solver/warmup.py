@@ -4,7 +4,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from dualgap.model.objective import Objective
-from dualgap.rows.blocks import decode_block, encode_block
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
+from dualgap.rows.packed.encoder import encode_block
+from dualgap.rows.packed.reader import decode_block
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import summarize_rows
 from dualgap.solver.kernels.threads import Threads
@@ -29,7 +31,10 @@ def load_kernels() -> None:
     summary = replace(summarize_rows(rows), dense_columns=())
     problem = create_problem(Objective("logistic", 0.1, 0.1, True), "anchored", 1e-9, summary, 4, 1)
     solver, state = WorkerSolver((), Threads()), create_solver_state(problem)
-    rows, selection = decode_block(encode_block(rows)), [BlockSelection(0)]
+    rows, selection = (
+        decode_block(encode_block(rows, EMPTY_DICTIONARY), EMPTY_DICTIONARY),
+        [BlockSelection(0)],
+    )
     (fingerprint,) = compute_decoded_fingerprints(rows, [2])
     solver.add_groups([BlockGroup(rows, {0: 2}, {0: fingerprint})], selection, None)
     solver.verify_state(problem, selection)

@@ -18,6 +18,7 @@ from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk, FileDisk
 from dualgap.storage.file_maps import map_descriptor
+from dualgap.storage.stored_blocks import BlockReader, StoredBlock
 
 logger = logging.getLogger(__name__)
 
@@ -85,7 +86,7 @@ class BlockCache:
     def __init__(self, disk: MappingDisk, blobs: BlobClient, is_writable: bool = True) -> None:
         self._is_writable = is_writable
         self._disk = disk
-        self._blobs = blobs
+        self._blobs, self._reader = blobs, BlockReader(blobs)
         self._files: dict[str, _File] = {}  # By BLOB.DIGEST, in the order of their last use.
         self._used_size = self._unwritten_size = 0
         self._requested_blobs: set[Digest] = set()
@@ -97,6 +98,12 @@ class BlockCache:
     def get_capacity(self) -> int:
         """Return the bytes that the cache and the temporary files could hold together."""
         return max(0, self._used_size + self._get_free_size())
+
+    async def read_blocks(
+        self, locations: Sequence[BlobRange], timeout: float, keys: Sequence[int] = ()
+    ) -> list[StoredBlock]:
+        contents = await self.get_ranges(locations, timeout, keys)
+        return await self._reader.attach_dictionaries(contents, timeout)
 
     async def get_ranges(
         self, ranges: Sequence[BlobRange], timeout: float, keys: Sequence[int] = ()

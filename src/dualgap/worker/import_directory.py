@@ -7,25 +7,35 @@ from contextlib import aclosing, contextmanager
 
 from msgspec.structs import replace
 
-from dualgap.errors import InvalidInputError, PermissionDeniedError, UnavailableError
+from dualgap.errors import (
+    ExpiredWriteSequenceError,
+    InvalidInputError,
+    MissingBlobError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from dualgap.files.locations import Location, format_location, parse_location
-from dualgap.ingest.import_planning import SourceDescription
+from dualgap.ingest.import_planning import SourceDescription, SourceFile
 from dualgap.ingest.importer import write_partition
-from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParseResult, ParserPool
+from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParseResult, ParserPool, SampleFile
 from dualgap.node.context import NodeContext
 from dualgap.operations.worker_operations import (
     DescribeWorkerFile,
     FileListing,
     ImportWorkerFile,
     ListWorkerFiles,
+    SampleWorkerFile,
 )
 from dualgap.protocol.records import Partition
+from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.stored_blocks import BlockReader
 from dualgap.worker.file_listing import create_listing, locate_path
 
 # A parser process keeps about this many cores busy, until its threads contend for the GIL.
 CORES_PER_PARSER = 2
+READ_TIMEOUT = 60.0
 
 
 class ImportDirectory:
@@ -35,7 +45,7 @@ class ImportDirectory:
         directory = context.import_directory
         self._directory = None if directory is None else parse_location(directory)
         self._context = context
-        self._blobs = blobs
+        self._blobs, self._reader = blobs, BlockReader(blobs)
         self._pool: ParserPool | None = None
         self._operation_count = 0
 
@@ -59,18 +69,31 @@ class ImportDirectory:
         assert description is not None
         return replace(description, name=request.file.name)
 
+    async def sample_file(self, request: SampleWorkerFile) -> SampleCounts:
+        sampling = SampleFile(self._locate_file(request.file), request.options, request.row_count)
+        with self._use_pool() as pool:
+            (counts,) = await pool.collect_replies(sampling)
+        return counts
+
     async def import_file(self, request: ImportWorkerFile) -> Partition:
         plan, results = request.plan, list[ParseResult]()
-        file = replace(request.file, name=format_location(self._locate_path(request.file.name)))
-        parsing = ParseFile(file, request.options, plan, self._context.thread_count)
+        file, thread_count = self._locate_file(request.file), self._context.thread_count
         with self._use_pool() as pool:
+            try:
+                found = await self._reader.read_dictionaries([plan.dictionary], READ_TIMEOUT)
+            except MissingBlobError as error:
+                raise ExpiredWriteSequenceError(
+                    f"the import's dictionary is lost: {error}"
+                ) from None
+            content = found[plan.dictionary].content
+            parsing = ParseFile(file, request.options, plan, content, thread_count)
             async with aclosing(pool.parse_file(parsing, results.append)) as segments:
                 partition = await write_partition(self._blobs, lambda: anext(segments, None), plan)
         return results[0].complete_partition(partition)
 
     @contextmanager
     def _use_pool(self) -> Iterator[ParserPool]:
-        """The parsers end with the last operation, which releases their memory."""
+        """The last operation ends the parsers, and releases the dictionaries."""
         assert self._context.fork_parser is not None
         process_count = math.ceil(self._context.thread_count / CORES_PER_PARSER)
         self._pool = self._pool or ParserPool(process_count, self._context.fork_parser)
@@ -81,6 +104,10 @@ class ImportDirectory:
             self._operation_count -= 1
             if not self._operation_count:
                 self._pool.close()
+                self._reader = BlockReader(self._blobs)
+
+    def _locate_file(self, file: SourceFile) -> SourceFile:
+        return replace(file, name=format_location(self._locate_path(file.name)))
 
     def _locate_path(self, name: str) -> Location:
         if self._directory is None:

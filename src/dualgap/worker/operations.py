@@ -26,6 +26,7 @@ from dualgap.operations.worker_operations import (
     EvaluateVersion,
     ImportWorkerFile,
     ListWorkerFiles,
+    SampleWorkerFile,
     SplitResult,
     SumLosses,
 )
@@ -68,6 +69,7 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
         DescribeWorkerFile: files.describe_file,
+        SampleWorkerFile: files.sample_file,
         ImportWorkerFile: files.import_file,
         EvaluateVersion: partial(_evaluate_version, models, block_cache),
         SumLosses: audits.sum_losses,
@@ -140,7 +142,7 @@ async def _evaluate_version(
 ) -> BlockMetrics:
     async def evaluate_batch(blocks: list[Block]) -> MetricSums:
         locations = [block.reference.location for block in blocks]
-        contents = await block_cache.get_ranges(locations, READ_TIMEOUT)
+        contents = await block_cache.read_blocks(locations, READ_TIMEOUT)
         rows = await run_blocking(decode_batch, blocks, contents, None)
         rate = blocks[0].negative_sampling_rate if request.class_labels else 1.0
         return await run_blocking(compute_metric_sums, model, rows, rate)

@@ -262,7 +262,7 @@ class RowStore:
                 self.blocks = self.blocks | {block.key: block for block in blocks}
 
         locations = [block.reference.location for block in blocks]
-        buffers = await self._block_cache.get_ranges(
+        buffers = await self._block_cache.read_blocks(
             locations, READ_TIMEOUT, [block.key for block in blocks]
         )
         groups = await run_blocking(decode_groups, blocks, buffers, self.threads)

@@ -12,6 +12,7 @@ from dualgap.cluster.fork_server import ForkServer, fork_server
 from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.ingest.parser_pool import ListFiles, ParserPool
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.schema.specification import ReadOptions
 from dualgap.storage.blob_client import BlobClient
 from dualgap.transport.tcp import TcpNetwork
@@ -44,10 +45,10 @@ async def test_blocks_follow_the_actual_plan(tmp_path, prefetched_rows_per_block
         def create_plan(rows_per_block):
             return PartitionPlan(source.description, "identity", 1.0, rows_per_block, 0)
 
-        files.start_prefetch({0: create_plan(prefetched_rows_per_block)})
+        await files.start_prefetch({0: create_plan(prefetched_rows_per_block)})
         await asyncio.sleep(0)
         for _ in range(2):  # A partition is written again after its lease has expired.
-            partition = await source.write_partition(create_plan(10))
+            partition = await source.write_partition(create_plan(10), EMPTY_DICTIONARY)
             assert partition.summary.row_count == 30
             assert [block.row_count for block in blobs.blocks] == [10, 10, 10]
             assert sum(block.location.length for block in blobs.blocks) == blobs.byte_count

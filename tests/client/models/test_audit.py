@@ -174,13 +174,13 @@ def test_audit_compares_a_first_version_with_the_starting_weights(
 
 
 def test_audit_detects_other_rows(shared_client, audited_version, monkeypatch):
-    decode_blocks = block_groups.decode_blocks
+    decode_blocks = block_groups.decode_stored_blocks
 
     def decode_and_negate_labels(content):
         rows = decode_blocks(content)
         return dataclasses.replace(rows, labels=1 - rows.labels)
 
-    monkeypatch.setattr(block_groups, "decode_blocks", decode_and_negate_labels)
+    monkeypatch.setattr(block_groups, "decode_stored_blocks", decode_and_negate_labels)
     assert "outside their feasible range" in shared_client.audit_version(MODEL).mismatches[0]
 
 

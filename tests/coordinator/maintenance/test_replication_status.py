@@ -102,8 +102,7 @@ def test_open_import_survives_the_replacement_of_every_server():
     async def replace_servers_during_import():
         lease, blobs = await client.send_request(api.OpenImport("slow")), BlobClient(client.network)
         blobs.server_set = lease.server_set
-        await blobs.put_blob(encoded.segment, lease.write_sequence, 1.0)
-        await blobs.put_record(encoded.block_list, lease.write_sequence, 1.0)
+        await encoded.write_blobs(blobs, lease.write_sequence, 1.0)
         for server in servers:
             erase_server(server)
             server.end_outage()

@@ -52,8 +52,7 @@ async def stage_partition(client, lease, servers):
     blobs, node_ids = BlobClient(client.network), [server.node_id for server in servers]
     selected = tuple(item for item in lease.server_set.servers if item.node_id in node_ids)
     blobs.server_set = ServerSet(selected, lease.server_set.replica_count)
-    await blobs.put_blob(ENCODED.segment, lease.write_sequence, 1.0)
-    await blobs.put_record(ENCODED.block_list, lease.write_sequence, 1.0)
+    await ENCODED.write_blobs(blobs, lease.write_sequence, 1.0)
     await asyncio.sleep(0.1)
 
 
@@ -73,7 +72,11 @@ def drop_messages(simulation, name):
     simulation.cluster.bus.rules.append(lambda *message: LOST if message[2] == name else 0.0)
 
 
-@pytest.mark.parametrize("digest", [SEGMENT, ENCODED.partition.block_list], ids=["rows", "record"])
+@pytest.mark.parametrize(
+    "digest",
+    [SEGMENT, ENCODED.partition.block_list, ENCODED.dictionary.digest],
+    ids=["rows", "record", "dictionary"],
+)
 def test_import_whose_blob_was_lost_is_not_committed(digest):
     simulation, client, servers = create_simulation()
 

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
+from dualgap.client.datasets.dictionaries import choose_dictionary
 from dualgap.client.datasets.expired_files import (
     get_content_key,
     get_min_interval,
@@ -33,12 +34,14 @@ from dualgap.ingest.import_planning import (
     find_known_partitions,
     plan_partitions,
 )
+from dualgap.ingest.importer import write_dictionary
 from dualgap.migrations.unrecorded_columns import confirm_columns
 from dualgap.protocol.api import AddPartitions, CountResponses, GetDataset
 from dualgap.protocol.duplicates import get_rows_key, require_same_sampling_rate
 from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import, is_inside
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.protocol.validation import validate_count, validate_name
+from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.sampling import validate_sampling_rate
 from dualgap.rows.summary import estimate_column_count
 from dualgap.runtime.concurrency import gather_results, run_blocking
@@ -106,7 +109,7 @@ async def find_dataset(connection: Connection, name: str) -> Dataset | None:
 
 
 class _ImportPlanner:
-    """Caches the listing, and the partitions that were written under one lease."""
+    """Caches the listing, and the dictionary and partitions that were written under one lease."""
 
     def __init__(
         self,
@@ -123,7 +126,8 @@ class _ImportPlanner:
         self._listed_import_count = 0
         self._listed_owners = set[tuple[str, str]]()
         self._written: dict[bytes, Partition] = {}
-        self._repair = PartitionRepair(connection.blobs)
+        self._dictionary: Dictionary | None = None
+        self._repair = PartitionRepair(connection.blobs, lease.write_sequence)
 
     async def plan_import(
         self, min_interval: float = math.inf
@@ -152,9 +156,9 @@ class _ImportPlanner:
 
         known = find_known_partitions(descriptions, stored, self._options.negative_sampling_rate)
         plans = self._plan_partitions(sources, stored)
-        written = await self._write_partitions(sources, plans)
+        written = await self._write_partitions(stored, sources, plans)
         _limit_invalid_rows(list(written.values()), self._options.max_invalid_rows)
-        await self._refuse_filtered_partitions(sources, known)
+        await self._refuse_filtered_partitions(stored, sources, known)
         earlier = (
             record.extend_specification(specification).earlier_specifications if record else {}
         )
@@ -263,21 +267,31 @@ class _ImportPlanner:
         )
 
     async def _write_partitions(
-        self, sources: Sequence[Source], plans: Mapping[int, PartitionPlan]
+        self,
+        stored: Sequence[Partition],
+        sources: Sequence[Source],
+        plans: Mapping[int, PartitionPlan],
     ) -> dict[int, Partition]:
+        if plans and not self._dictionary:
+            blobs, new_sources = self._connection.blobs, [sources[index] for index in plans]
+            self._dictionary = await choose_dictionary(blobs, stored, new_sources)
+            await write_dictionary(blobs, self._dictionary, self._lease.write_sequence)
+
         async def write_partition(index: int, plan: PartitionPlan) -> Partition:
             key = msgspec.msgpack.encode(
                 (plan.identity, plan.source.specification, plan.earlier_specification)
             )
             if key not in self._written:
-                self._written[key] = await sources[index].write_partition(plan)
+                assert self._dictionary
+                plan = replace(plan, dictionary=self._dictionary.digest)
+                self._written[key] = await sources[index].write_partition(plan, self._dictionary)
             return self._written[key]
 
         writes = (write_partition(index, plan) for index, plan in plans.items())
         return dict(zip(plans, await gather_results(writes), strict=True))
 
     async def _refuse_filtered_partitions(
-        self, sources: Sequence[Source], known: Mapping[int, Partition]
+        self, stored: Sequence[Partition], sources: Sequence[Source], known: Mapping[int, Partition]
     ) -> None:
         """Skipping a stored file would omit the rows that only a smaller --features has dropped."""
         indices = [
@@ -288,7 +302,7 @@ class _ImportPlanner:
             index: replace(plans[index], max_invalid_rows=known[index].invalid_row_count)
             for index in indices
         }
-        for index, written in (await self._write_partitions(sources, plans)).items():
+        for index, written in (await self._write_partitions(stored, sources, plans)).items():
             part = known[index]
             if (row_count := part.invalid_row_count - written.invalid_row_count) > 0:
                 raise InvalidInputError(
@@ -322,7 +336,9 @@ class _ImportPlanner:
                 for index in written
             }
             by_rows, versions = {get_rows_key(part): part for part in group}, {}
-            for index, version in (await self._write_partitions(sources, earlier_plans)).items():
+            for index, version in (
+                await self._write_partitions(stored, sources, earlier_plans)
+            ).items():
                 if not (equal := by_rows.get(get_rows_key(version))):
                     versions[version.identity] = version
                 elif self._options.rules.overwrite:
@@ -376,7 +392,12 @@ class _ImportPlanner:
     ) -> ImportResult:
         kept = result.list_kept_partitions()
         restored = await self._repair.restore_partitions(
-            result.skipped, sources, files, lambda: self._plan_partitions(sources, kept), earlier
+            result.partitions,
+            result.skipped,
+            sources,
+            files,
+            lambda: self._plan_partitions(sources, kept),
+            earlier,
         )
         return dataclasses.replace(
             result,

@@ -9,6 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from dualgap.client.datasets.dictionaries import Sampler, compute_sample_size, sample_sources
 from dualgap.client.datasets.sources import Source
 from dualgap.cluster.fork_server import fork_server
 from dualgap.files.locations import AnyLocation, format_location, parse_location
@@ -20,10 +21,12 @@ from dualgap.ingest.parser_pool import (
     ParseFile,
     ParseResult,
     ParserPool,
+    SampleFile,
 )
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.protocol.records import FilePath, Partition
-from dualgap.runtime.concurrency import gather_results, start_shared_task
+from dualgap.rows.packed.dictionary import Dictionary, SampleCounts, select_dictionary
+from dualgap.runtime.concurrency import gather_results, run_blocking, start_shared_task
 from dualgap.runtime.parallel import count_cores
 from dualgap.schema.specification import ReadOptions
 from dualgap.storage.blob_client import BlobClient
@@ -45,6 +48,7 @@ class LocalFiles:
         self._pool = ParserPool(count_cores(), fork_server.fork_parser)
         self._files: list[SourceFile] = []
         self._results: dict[int, ParseResult] = {}
+        self._samples: dict[tuple[SourceFile, int], SampleCounts] = {}
         self._bytes_per_core = 1.0
         self._file_semaphore = asyncio.Semaphore(OPEN_FILES_PER_PARSER * self._pool.process_count)
         self._prefetch_semaphore = asyncio.Semaphore(2 * self._pool.process_count)
@@ -97,26 +101,34 @@ class LocalFiles:
         self._bytes_per_core = max(1, byte_count / pool.process_count)
         self.omitted_keys = list(expired.values())
 
-    def start_prefetch(self, expected_plans: Mapping[int, PartitionPlan]) -> None:
+    async def start_prefetch(self, expected_plans: Mapping[int, PartitionPlan]) -> None:
         """Parse the first files into memory until the first partition is written.
 
-        A file is parsed again if its actual plan has another rows_per_block.
+        A file is parsed again if its actual plan has another rows_per_block or dictionary.
         """
+        samplers = [
+            Sampler(plan.source.estimated_row_count, partial(self._count_sample, index))
+            for index, plan in expected_plans.items()
+        ]
+        row_count = compute_sample_size(sum(item.row_count for item in samplers))
+        dictionary = await run_blocking(
+            select_dictionary, await sample_sources(samplers, row_count)
+        )
 
         def select_files() -> Iterator[tuple[int, PartitionPlan]]:
             byte_count = 0
             for index, plan in expected_plans.items():
                 byte_count += self._files[index].byte_count
                 if byte_count <= MAX_PREFETCHED_FILE_BYTES:
-                    yield index, plan
+                    yield index, replace(plan, dictionary=dictionary.digest)
 
         async def collect_segments(index: int, plan: PartitionPlan) -> list[Segment]:
-            return [segment async for segment in self._parse_file(index, plan)]
+            return [segment async for segment in self._parse_file(index, plan, dictionary)]
 
         async def prefetch_files(plans: Iterator[tuple[int, PartitionPlan]]) -> None:
             for index, plan in plans:
                 task = start_shared_task(collect_segments(index, plan))
-                self._prefetches[index, plan.rows_per_block] = task
+                self._prefetches[index, plan.rows_per_block, plan.dictionary] = task
                 await asyncio.wait([task])
 
         shared_plans = select_files()
@@ -129,6 +141,7 @@ class LocalFiles:
         return [
             Source(
                 item,
+                partial(self._count_sample, index),
                 partial(self._write_file, blobs, index),
                 (_create_path(item),),
                 (file.compute_key(),),
@@ -143,16 +156,26 @@ class LocalFiles:
         await asyncio.gather(*tasks, return_exceptions=True)
         self._pool.close()
 
-    async def _write_file(self, blobs: BlobClient, index: int, plan: PartitionPlan) -> Partition:
-        partition = await self._write_segments(blobs, index, replace(plan, traffic_fraction=1.0))
+    async def _count_sample(self, index: int, row_count: int) -> SampleCounts:
+        file = self._files[index]
+        if (file, row_count) not in self._samples:  # A prefetch has read it.
+            request = SampleFile(file, self._options, row_count)
+            (self._samples[file, row_count],) = await self._pool.collect_replies(request)
+        return self._samples[file, row_count]
+
+    async def _write_file(
+        self, blobs: BlobClient, index: int, plan: PartitionPlan, dictionary: Dictionary
+    ) -> Partition:
+        plan = replace(plan, traffic_fraction=1.0)
+        partition = await self._write_segments(blobs, index, plan, dictionary)
         return self._results[index].complete_partition(partition)
 
     async def _write_segments(
-        self, blobs: BlobClient, index: int, plan: PartitionPlan
+        self, blobs: BlobClient, index: int, plan: PartitionPlan, dictionary: Dictionary
     ) -> Partition:
         for task in self._prefetch_loops:
             task.cancel()
-        if prefetch := self._prefetches.pop((index, plan.rows_per_block), None):
+        if prefetch := self._prefetches.pop((index, plan.rows_per_block, plan.dictionary), None):
             prefetched = await prefetch
 
             async def pop_segment() -> Segment | None:
@@ -161,15 +184,17 @@ class LocalFiles:
             # These writes have a semaphore of their own, so that they leave no parser idle.
             async with self._prefetch_semaphore:
                 return await write_partition(blobs, pop_segment, plan)
-        segments = self._parse_file(index, plan)
+        segments = self._parse_file(index, plan, dictionary)
         async with self._file_semaphore, aclosing(segments):
             return await write_partition(blobs, lambda: anext(segments, None), plan)
 
-    def _parse_file(self, index: int, plan: PartitionPlan) -> AsyncGenerator[Segment, None]:
+    def _parse_file(
+        self, index: int, plan: PartitionPlan, dictionary: Dictionary
+    ) -> AsyncGenerator[Segment, None]:
         """A file with more than one core's share of the bytes is parsed by several threads."""
         file = self._files[index]
         thread_count = max(1, math.ceil(file.byte_count / self._bytes_per_core))
-        request = ParseFile(file, self._options, plan, thread_count)
+        request = ParseFile(file, self._options, plan, dictionary.content, thread_count)
         return self._pool.parse_file(request, partial(self._results.__setitem__, index))
 
 

@@ -13,7 +13,10 @@ from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
 from dualgap.ingest.importer import write_segments
 from dualgap.ingest.segments import encode_segments
 from dualgap.protocol.records import Partition
+from dualgap.rows.blocks import split_into_blocks
+from dualgap.rows.packed.dictionary import Dictionary, SampleCounts, count_sample
 from dualgap.rows.sparse_rows import Rows
+from dualgap.runtime.concurrency import run_blocking
 from dualgap.runtime.parallel import count_cores
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
@@ -28,16 +31,24 @@ def open_rows(
 ) -> list[Source]:
     semaphore = asyncio.Semaphore(CONCURRENT_PARTITION_COUNT)
 
-    async def write_rows(rows: Rows, plan: PartitionPlan) -> Partition:
+    async def write_rows(rows: Rows, plan: PartitionPlan, dictionary: Dictionary) -> Partition:
         async with semaphore:
-            segments = encode_segments([rows], plan, count_cores())
+            segments = encode_segments([rows], plan, dictionary, count_cores())
             partition = await write_segments(blobs, segments, plan)
             return replace(partition, unterminated_length=0, is_appended=True)
 
     return [
-        Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows))
+        Source(
+            _describe_rows(rows, name, feature_count),
+            partial(_count_first_rows, rows),
+            partial(write_rows, rows),
+        )
         for name, rows in partitions.items()
     ]
+
+
+async def _count_first_rows(rows: Rows, row_count: int) -> SampleCounts:
+    return await run_blocking(count_sample, next(split_into_blocks([rows], row_count)))
 
 
 def _describe_rows(rows: Rows, name: str, feature_count: int) -> SourceDescription:

@@ -4,10 +4,13 @@ from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from dualgap.client.datasets.dictionaries import choose_dictionary, find_dictionary
 from dualgap.client.datasets.sources import Source
 from dualgap.ingest.import_planning import PartitionPlan
+from dualgap.ingest.importer import write_dictionary
 from dualgap.protocol.duplicates import get_rows_key
 from dualgap.protocol.records import BlockList, Partition
+from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.runtime.concurrency import gather_results
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
@@ -22,20 +25,24 @@ READ_TIMEOUT = 30.0
 class PartitionRepair:
     """Checks an intact partition once, and remembers what it has written under one lease."""
 
-    def __init__(self, blobs: BlobClient) -> None:
-        self._blobs = blobs
+    def __init__(self, blobs: BlobClient, write_sequence: int) -> None:
+        self._blobs, self._write_sequence = blobs, write_sequence
         self._intact_block_lists = set[Digest]()
         self._written: dict[str, Partition] = {}
 
     async def restore_partitions(
         self,
+        dataset: Sequence[Partition],
         partitions: Sequence[Partition],
         sources: Sequence[Source],
         files: Sequence[Partition],
         create_plans: Callable[[], Mapping[int, PartitionPlan]],
         earlier_specifications: Mapping[str, FeatureSpecification],
     ) -> dict[str, Partition]:
-        """Return the restored ones by identity. files has the partition of each source."""
+        """Return the restored ones by identity.
+
+        partitions are among those of dataset. files has the partition of each source.
+        """
         indices = {get_rows_key(file): index for index, file in enumerate(files)}
         unchecked = [
             self._apply_repair(part)
@@ -45,9 +52,25 @@ class PartitionRepair:
         damaged = await find_damaged_partitions(self._blobs, unchecked)
         plans = create_plans() if damaged else {}
         keys = {part.identity: get_rows_key(part) for part in partitions}
+        stored_dictionaries = {part.identity: part.dictionary for part in dataset}
+
+        async def restore_dictionary(digest: Digest) -> Dictionary:
+            """A lost one is reproduced if this import lists all files of the one that chose it."""
+            members = [part for part in dataset if part.dictionary == digest]
+            if not (dictionary := digest and await find_dictionary(self._blobs, digest)):
+                earlier = dataset[: dataset.index(members[0])]
+                listed = (indices.get(get_rows_key(part)) for part in members)
+                group = [sources[index] for index in listed if index is not None]
+                dictionary = await choose_dictionary(self._blobs, earlier, group)
+            await write_dictionary(self._blobs, dictionary, self._write_sequence)
+            return dictionary
+
+        digests = dict.fromkeys(stored_dictionaries[part.identity] for part, _ in damaged)
+        dictionaries = {digest: await restore_dictionary(digest) for digest in digests}
 
         async def write_partition(part: Partition, rows_per_block: int | None) -> None:
             """The stored rows_per_block reproduces the lost blobs, which versions may reference."""
+            dictionary = dictionaries[stored_dictionaries[part.identity]]
             index = indices[keys[part.identity]]
             rows_per_block = rows_per_block or plans[index].rows_per_block
             plan = replace(
@@ -55,8 +78,9 @@ class PartitionRepair:
                 identity=part.identity,
                 rows_per_block=rows_per_block,
                 earlier_specification=earlier_specifications.get(part.options_digest),
+                dictionary=dictionary.digest,
             )
-            self._written[part.identity] = await sources[index].write_partition(plan)
+            self._written[part.identity] = await sources[index].write_partition(plan, dictionary)
 
         await gather_results(write_partition(*item) for item in damaged)
         self._intact_block_lists.update(
@@ -75,6 +99,8 @@ class PartitionRepair:
             feature_count=written.feature_count,
             invalid_row_count=written.invalid_row_count,
             row_identity=written.row_identity,
+            dictionary=written.dictionary,
+            interval_row_counts=written.interval_row_counts,
         )
 
 
@@ -87,15 +113,18 @@ async def find_damaged_partitions(
     digests = [digest for digest in digests if digest not in damaged]
     contents = await blobs.get_available_blobs(digests, READ_TIMEOUT)
     block_lists = {
-        digest: decode_record(content, BlockList).blocks
+        digest: decode_record(content, BlockList)
         for digest, content in zip(digests, contents, strict=True)
         if content is not None
     }
-    segments = [block.location.blob for blocks in block_lists.values() for block in blocks]
-    lost_segments = set(await _find_lost_blobs(blobs, segments))
-    for digest, blocks in block_lists.items():
-        if any(block.location.blob in lost_segments for block in blocks):
-            damaged[digest] = max(block.row_count for block in blocks)
+    references = {
+        digest: {record.dictionary, *(block.location.blob for block in record.blocks)} - {""}
+        for digest, record in block_lists.items()
+    }
+    lost_blobs = set(await _find_lost_blobs(blobs, sorted(set().union(*references.values()))))
+    for digest, record in block_lists.items():
+        if not lost_blobs.isdisjoint(references[digest]):
+            damaged[digest] = max(block.row_count for block in record.blocks)
     return [(part, damaged[part.block_list]) for part in partitions if part.block_list in damaged]
 
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
 from dualgap.protocol.records import FilePath, Partition
+from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.schema.specification import FeatureSpecification
 
 
@@ -13,10 +14,12 @@ class Source:
     """A matrix has no paths. write_partition may be called again after a lease has expired.
 
     file_keys has SourceFile.compute_key of each file.
+    count_sample counts the given number of first rows.
     """
 
     description: SourceDescription
-    write_partition: Callable[[PartitionPlan], Awaitable[Partition]]
+    count_sample: Callable[[int], Awaitable[SampleCounts]]
+    write_partition: Callable[[PartitionPlan, Dictionary], Awaitable[Partition]]
     paths: tuple[FilePath, ...] = ()
     file_keys: tuple[int, ...] = ()
 

@@ -21,9 +21,11 @@ from dualgap.operations.worker_operations import (
     ImportWorkerFile,
     ListedFile,
     ListWorkerFiles,
+    SampleWorkerFile,
 )
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import MAX_RECORDED_WORKERS, FilePath, Partition
+from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.runtime.concurrency import gather_results
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.schema.specification import ReadOptions
@@ -80,8 +82,14 @@ class WorkerFiles:
         remote_ids = {worker.node_id for worker, listing in listings if listing.is_remote}
 
         def create_source(group: list[ListedFile], description: SourceDescription) -> Source:
-            async def write_partition(plan: PartitionPlan) -> Partition:
-                file = group[0].file
+            file = group[0].file
+
+            async def count_sample(row_count: int) -> SampleCounts:
+                request = SampleWorkerFile(create_operation_id(), file, unified_options, row_count)
+                counts: SampleCounts = await self._run_operation(locations[group[0]], request)
+                return counts
+
+            async def write_partition(plan: PartitionPlan, _: Dictionary) -> Partition:
                 request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
                 partition: Partition = await self._run_operation(locations[group[0]], request)
                 return partition
@@ -97,13 +105,15 @@ class WorkerFiles:
                 for path, node_ids in workers.items()
             )
             file_keys = tuple(listed.file.compute_key() for listed in group)
-            return Source(description, write_partition, tuple(paths), file_keys)
+            return Source(description, count_sample, write_partition, tuple(paths), file_keys)
 
         sources = list(map(create_source, groups, descriptions))
         return Listing(sources, named_paths, empty_paths, expired)
 
     async def _run_operation(
-        self, workers: list[NodeStatus], request: DescribeWorkerFile | ImportWorkerFile
+        self,
+        workers: list[NodeStatus],
+        request: DescribeWorkerFile | SampleWorkerFile | ImportWorkerFile,
     ) -> Any:
         connection = self._connection
         async with self._semaphores[workers[0].node_id]:

@@ -27,6 +27,9 @@ from dualgap.runtime.parallel import count_cores
 from dualgap.runtime.retries import is_retryable
 from dualgap.solver.certificate.audit import RowAudit, ShardAudit
 from dualgap.storage.digests import Digest
+from dualgap.storage.stored_blocks import (
+    BlockReader,
+)
 from dualgap.training.manifest import Manifest
 from dualgap.transport.calls import Reply, Request
 
@@ -37,7 +40,7 @@ MAX_ATTEMPT_COUNT = 3
 class LocalRunner:
     def __init__(self, connection: Connection) -> None:
         blobs = connection.blobs
-        self._tasks = AuditTasks(blobs, blobs, ModelCache(blobs), count_cores())
+        self._tasks = AuditTasks(blobs, BlockReader(blobs), ModelCache(blobs), count_cores())
 
     async def sum_losses(self, version: Version) -> float:
         return await self._tasks.sum_losses(SumLosses("", version, 0, 1))

@@ -2,9 +2,11 @@
 
 import functools
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 import numpy as np
 import xxhash
 from numpy.typing import ArrayLike, NDArray
@@ -18,11 +20,13 @@ SIGNATURE = b"DGDC"
 HEADER = struct.Struct("<4s5I")  # The signature, the version, three counts and 0.
 NUMBER_TABLE_SIZE = 2**16
 MAX_NUMBER_COUNT = NUMBER_TABLE_SIZE - FIRST_NUMBER_CODE
-# The limits of the format. Those of create_dictionary, which follow, are lower.
+# The limits of the format. Those of select_dictionary, which follow, are lower.
 MAX_COLUMN_COUNT, MAX_CODE_COUNT = 512, 2**20
 MAX_SELECTED_COLUMN_COUNT, MAX_SELECTED_FEATURE_COUNT = 256, 2**16 - 1
 MIN_COLUMN_DENSITY = 0.1
 RUN_ROW_COUNT = 64
+MAX_SAMPLE_ROW_COUNT = 2**18
+MAX_HISTOGRAM_SIZE = 2**17
 
 
 @dataclass(frozen=True, eq=False)
@@ -88,34 +92,85 @@ def _require_valid(is_valid: bool | np.bool_) -> None:
 EMPTY_DICTIONARY = assemble_dictionary([], [], [])
 
 
-def create_dictionary(sample: Rows) -> Dictionary:
-    """Select the most frequent of sample's features and numbers. None occurs in only one row.
+class _Histogram(msgspec.Struct, frozen=True, array_like=True):
+    """Distinct int64 keys, and an int64 count for each."""
 
-    A code needs two runs of RUN_ROW_COUNT rows, because neighbouring rows share rare features.
+    keys: bytes
+    counts: bytes
+
+
+class SampleCounts(msgspec.Struct, frozen=True):
+    """What select_dictionary needs of consecutive rows. The keys of numbers are bit patterns.
+
+    features counts the entries of each in its high 32 bits. Its low bits are 1 if all are in one
+    run of RUN_ROW_COUNT rows, and otherwise 2.
     """
-    min_column_count = max(1, MIN_COLUMN_DENSITY * sample.row_count)
-    valued, counts = np.unique(sample.valued_indices, return_counts=True)
-    columns = _select_frequent(valued, counts, counts > min_column_count, MAX_SELECTED_COLUMN_COUNT)
 
-    runs = np.arange(sample.row_count) // RUN_ROW_COUNT
-    lengths = np.r_[np.diff(sample.binary_offsets), np.diff(sample.valued_offsets)]
-    pairs = np.concatenate([sample.binary_indices, sample.valued_indices], dtype=np.int64)
+    row_count: int
+    features: _Histogram
+    valued_features: _Histogram
+    numbers: _Histogram
+
+
+def create_dictionary(sample: Rows) -> Dictionary:
+    return select_dictionary([count_sample(sample)])
+
+
+def count_sample(rows: Rows) -> SampleCounts:
+    runs = np.arange(rows.row_count) // RUN_ROW_COUNT
+    lengths = np.r_[np.diff(rows.binary_offsets), np.diff(rows.valued_offsets)]
+    pairs = np.concatenate([rows.binary_indices, rows.valued_indices], dtype=np.int64)
     pairs <<= 32
     pairs |= np.r_[runs, runs].repeat(lengths)
     pairs.sort()
     features = pairs.view(np.int32)[1::2]
     starts = np.flatnonzero(np.r_[len(pairs) > 0, features[1:] != features[:-1]])
-    counts, features = np.diff(starts, append=len(pairs)), features[starts]
-    is_coded = (pairs[starts] != pairs[starts + counts - 1]) & ~np.isin(features, columns)
-    code_count = MAX_SELECTED_FEATURE_COUNT - len(columns)
-    features = _select_frequent(features, counts, is_coded, code_count)
+    counts = np.diff(starts, append=len(pairs))
+    run_counts = 1 + (pairs[starts] != pairs[starts + counts - 1])
+    base_margins = [] if rows.base_margins is None else [rows.base_margins]
+    fields = rows.values, rows.labels, rows.weights, *rows.extra_labels, *base_margins
+    numbers = np.concatenate(fields)
+    numbers = numbers[(numbers != 0) & (numbers != 1) & ~np.isnan(numbers)]
+    return SampleCounts(
+        rows.row_count,
+        _create_histogram(features[starts], counts << 32 | run_counts),
+        _create_histogram(*np.unique(rows.valued_indices, return_counts=True)),
+        _create_histogram(*np.unique(numbers.view(np.int64), return_counts=True)),
+    )
 
-    base_margins = [] if sample.base_margins is None else [sample.base_margins]
-    fields = sample.values, sample.labels, sample.weights, *sample.extra_labels, *base_margins
-    numbers, counts = np.unique(np.concatenate(fields), return_counts=True)
-    is_coded = (counts > 1) & (numbers != 0) & (numbers != 1) & ~np.isnan(numbers)
-    numbers = _select_frequent(numbers, counts, is_coded, MAX_NUMBER_COUNT)
-    return assemble_dictionary(numbers, np.sort(columns), features)
+
+def select_dictionary(samples: Sequence[SampleCounts]) -> Dictionary:
+    """Select the most frequent features and numbers. None has only one occurrence.
+
+    A code needs two runs, because neighbouring rows often share rare features.
+    """
+    min_count = max(1, MIN_COLUMN_DENSITY * sum(sample.row_count for sample in samples))
+    keys, counts = _merge_histograms([sample.valued_features for sample in samples])
+    columns = _select_frequent(keys, counts, counts > min_count, MAX_SELECTED_COLUMN_COUNT)
+    keys, counts = _merge_histograms([sample.features for sample in samples])
+    is_coded = (counts & 0xFFFFFFFF > 1) & ~np.isin(keys, columns)
+    code_count = MAX_SELECTED_FEATURE_COUNT - len(columns)
+    features = _select_frequent(keys, counts >> 32, is_coded, code_count)
+    keys, counts = _merge_histograms([sample.numbers for sample in samples])
+    numbers = _select_frequent(keys, counts, counts > 1, MAX_NUMBER_COUNT)
+    return assemble_dictionary(numbers.view(np.float64), np.sort(columns), features)
+
+
+def _create_histogram(keys: NDArray[Any], counts: NDArray[np.int64]) -> _Histogram:
+    """Keep the MAX_HISTOGRAM_SIZE most frequent keys, which bounds the size of a message."""
+    if len(keys) > MAX_HISTOGRAM_SIZE:
+        kept = np.sort(np.argsort(-counts, kind="stable")[:MAX_HISTOGRAM_SIZE])
+        keys, counts = keys[kept], counts[kept]
+    return _Histogram(keys.astype(np.int64).tobytes(), counts.tobytes())
+
+
+def _merge_histograms(parts: Sequence[_Histogram]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    keys = np.frombuffer(b"".join(part.keys for part in parts), np.int64)
+    counts = np.frombuffer(b"".join(part.counts for part in parts), np.int64)
+    order = np.argsort(keys, kind="stable")  # It merges the ascending parts.
+    keys = keys[order]
+    starts = np.flatnonzero(np.r_[len(keys) > 0, keys[1:] != keys[:-1]])
+    return keys[starts], np.add.reduceat(counts[order], starts)
 
 
 def _select_frequent(
