@@ -26,6 +26,7 @@ from dualgap.operations.worker_operations import (
     EvaluateVersion,
     ImportWorkerFile,
     ListWorkerFiles,
+    SampleWorkerFile,
     SplitResult,
     SumLosses,
 )
@@ -68,6 +69,7 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
         DescribeWorkerFile: files.describe_file,
+        SampleWorkerFile: files.sample_file,
         ImportWorkerFile: files.import_file,
         EvaluateVersion: partial(_evaluate_version, models, block_cache, context.thread_count),
         SumLosses: audits.sum_losses,
