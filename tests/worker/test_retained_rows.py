@@ -6,7 +6,7 @@ import pytest
 
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from dualgap.worker.row_store import RowStore
+from dualgap.worker.open_blocks import OpenBlocks
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -24,7 +24,7 @@ def run_two_jobs(monkeypatch, idle_seconds=0.0, deleted=(), loses_worker=False, 
         read_seconds=50.0,
         constants={"worker.node.ROW_RETENTION_SECONDS": RETENTION_SECONDS},
     )
-    simulation, loaded_blocks, load_batch = Simulation(scenario), [], RowStore._load_batch
+    simulation, loaded_blocks, load_batch = Simulation(scenario), [], OpenBlocks._open_batch
     client, states = simulation.client, simulation.history.states
 
     async def load_batch_slowly(self, blocks, *arguments):
@@ -51,7 +51,7 @@ def run_two_jobs(monkeypatch, idle_seconds=0.0, deleted=(), loses_worker=False, 
         await asyncio.sleep(idle_seconds)
         await run_job("second", **options)
 
-    monkeypatch.setattr(RowStore, "_load_batch", load_batch_slowly)
+    monkeypatch.setattr(OpenBlocks, "_open_batch", load_batch_slowly)
     simulation.run_scenario(run_jobs)
     return states[-1].find_job("second"), len(loaded_blocks)
 

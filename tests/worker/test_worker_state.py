@@ -18,35 +18,29 @@ from dualgap.model.objective import Objective
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.rows.matrices import create_rows
-from dualgap.solver.kernels import numbering
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local import block_scanner, matrix, model, pass_runner, worker_solver
-from dualgap.solver.local.fingerprints import compute_decoded_fingerprints
+from dualgap.solver.local import block_scanner, feature_space, model, pass_runner, worker_solver
+from dualgap.solver.local.block_table import PackedBlock, pack_rows
 from dualgap.solver.steps import plan_step
 from dualgap.training.manifest import enumerate_blocks
 from dualgap.training.messages import PreloadBlocks
 from dualgap.transport import messages
-from dualgap.worker import job, row_store
-from dualgap.worker.row_store import RowStore
+from dualgap.worker import job, open_blocks, row_store
 from tests.simulation import loop
 from tests.simulation.datasets import encode_partition
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario, generate_scenario
 from tests.simulation.violations import Violation
 
-# The job's only dense feature is 0.
-JOB_LAYOUT, OTHER_LAYOUT = (0,), (5,)
 STEPS = [
-    (row_store, "decode_groups"),
-    (numbering, "_add_features"),
-    (matrix, "_pack_rows"),
-    (matrix, "_create_blocks"),
-    (model, "_clear_limbs"),
-    (block_scanner, "add_square_sums"),
-    (model, "_merge_keys"),
-    (block_scanner, "add_statistics"),
-    (model, "_set_records"),
-    (pass_runner, "visit_runs"),
+    (open_blocks, "PackedBlock"),
+    (feature_space, "decode_chunk"),
+    (feature_space, "find_feature_ranks"),
+    (feature_space, "create_table"),
+    (block_scanner, "scan_tiles"),
+    (model, "_group_features"),
+    (model, "_compute_terms"),
+    (pass_runner, "visit_tiles"),
     (model, "encode_tables"),
     (job, "encode_duals"),
 ]
@@ -99,17 +93,17 @@ def fail_after_call(monkeypatch, module, name, call_index, on_failure=lambda: No
 
 
 async def preload_duplicates(worker):
-    await worker._preload_blocks(PreloadBlocks(list_blocks("p0", "p0", "p1"), JOB_LAYOUT))
+    await worker._preload_blocks(PreloadBlocks(list_blocks("p0", "p0", "p1"), ()))
 
 
 def test_preload_with_duplicate_blocks_loads_each_once():
     assert run_job(preload_duplicates) == []
 
 
-def test_concurrent_preloads_in_any_order_and_layout_are_harmless():
+def test_concurrent_preloads_in_any_order_are_harmless():
     async def preload_concurrently(worker):
         blocks = list_blocks("p2", "p1", "p0")
-        requests = PreloadBlocks(blocks[::-1], JOB_LAYOUT), PreloadBlocks(blocks, OTHER_LAYOUT)
+        requests = PreloadBlocks(blocks[::-1], ()), PreloadBlocks(blocks, ())
         await asyncio.gather(*map(worker._preload_blocks, requests * 2))
 
     assert run_job(preload_concurrently) == []
@@ -123,8 +117,7 @@ def test_promises_hold_with_random_preloads_beside_other_faults(seed):
     async def send_preload():
         random = cluster.random
         await asyncio.sleep(random.uniform(0, 4))
-        layout = random.choice([JOB_LAYOUT, OTHER_LAYOUT])
-        request = PreloadBlocks(tuple(random.choices(blocks, k=4)), layout)
+        request = PreloadBlocks(tuple(random.choices(blocks, k=4)), ())
         worker = random.choice(cluster.list_machines("worker"))
         with contextlib.suppress(DualgapError):
             await simulation.client.network.call(worker.address, request, random.choice([0.02, 1]))
@@ -139,19 +132,19 @@ def test_promises_hold_with_random_preloads_beside_other_faults(seed):
 def test_job_does_not_wait_for_a_preload():
     async def start_endless_preload(worker):
         with mock.patch.object(worker._block_cache, "get_ranges", lambda *_: asyncio.sleep(1e6)):
-            request = PreloadBlocks(list_blocks("p2"), JOB_LAYOUT)
+            request = PreloadBlocks(list_blocks("p2"), ())
             asyncio.get_running_loop().create_task(worker._preload_blocks(request))
             await asyncio.sleep(1)
 
     assert run_job(start_endless_preload) == []
 
 
-def test_preload_does_not_change_the_layout_of_a_starting_job():
+def test_preload_may_overtake_the_first_load_of_a_job():
     async def preload_when_load_ends(worker):
         async with worker._store._load_lock:
             await wait_until(worker._job_lock.locked)
         # The job's first load waits for the lock, but has not resumed yet.
-        await worker._preload_blocks(PreloadBlocks(list_blocks("p2"), OTHER_LAYOUT))
+        await worker._preload_blocks(PreloadBlocks(list_blocks("p2"), ()))
 
     async def start_load(worker):
         asyncio.get_running_loop().create_task(preload_when_load_ends(worker))
@@ -168,18 +161,12 @@ def test_preload_between_the_preparation_and_the_pass_does_not_change_the_update
     training.run_round()
     step = training.create_input(0, plan_step(training.problem, training.head.state))
 
-    def add_block(solver, key, rows):
-        (fingerprint,) = compute_decoded_fingerprints(rows, [rows.row_count])
-        group = matrix.BlockGroup(rows, {key: rows.row_count}, {key: fingerprint})
-        solver.add_groups([group], [matrix.BlockSelection(key)], None)
-
     def compute_updates(*preloaded_rows):
-        solver = worker_solver.WorkerSolver(step.problem.dense_features, Threads())
-        add_block(solver, 0, rows)
+        solver = worker_solver.WorkerSolver(Threads())
+        solver.add_blocks({0: pack_rows(rows)})
         solver.prepare_step(step, None)
         for block in preloaded_rows:
-            add_block(solver, 1, block)
-        solver.verify_state(step.problem, step.selection)
+            solver.add_blocks({1: pack_rows(block)})
         solver.prepare_step(step, None)
         result = solver.solve_step(step, None, 0, block_scanner.never_expire)
         return solver.encode_updates(result).updates
@@ -190,7 +177,7 @@ def test_preload_between_the_preparation_and_the_pass_does_not_change_the_update
 @pytest.mark.parametrize("call_index", [0, 1])
 @pytest.mark.parametrize(("module", "name"), STEPS, ids=[name for _, name in STEPS])
 def test_exception_in_any_step_gives_no_false_gap(monkeypatch, module, name, call_index):
-    monkeypatch.setattr(row_store, "READ_BATCH_BYTES_PER_THREAD", 1)
+    monkeypatch.setattr(open_blocks, "READ_BATCH_BYTES", 1)
     monkeypatch.setattr(block_scanner, "_MIN_GROUP_ROWS", 1)
     monkeypatch.setattr(pass_runner, "MIN_CALL_ROWS", 4)
     fail_after_call(monkeypatch, module, name, call_index, on_failure := mock.Mock())
@@ -199,86 +186,76 @@ def test_exception_in_any_step_gives_no_false_gap(monkeypatch, module, name, cal
 
 
 def test_discarded_rows_are_freed_before_they_are_read_again(monkeypatch):
-    matrices, counts, create_matrix = weakref.WeakSet(), [], matrix.LocalMatrix
+    blocks, counts = weakref.WeakSet(), []
 
-    def record_matrix(*arguments):
-        matrices.add(result := create_matrix(*arguments))
-        counts.append(len(matrices))
+    def record_block(*arguments):
+        blocks.add(result := PackedBlock(*arguments))
+        counts.append(len(blocks))
         return result
 
-    monkeypatch.setattr(worker_solver, "LocalMatrix", record_matrix)
-    fail_after_call(monkeypatch, model, "_merge_keys", 1)
+    monkeypatch.setattr(open_blocks, "PackedBlock", record_block)
+    fail_after_call(monkeypatch, pass_runner, "visit_tiles", 1)
     run_job()
-    assert counts == [1, 1]
+    assert counts == 2 * list(range(1, len(counts) // 2 + 1))
 
 
 @pytest.mark.parametrize("has_failure", [False, True])
-def test_cancelled_load_is_complete_or_discarded(monkeypatch, has_failure):
+def test_cancelled_load_leaves_only_whole_blocks(monkeypatch, has_failure):
     async def cancel_preload(worker):
-        request = PreloadBlocks(list_blocks("p0", "p1"), JOB_LAYOUT)
-        task, pack_rows = asyncio.create_task(worker._preload_blocks(request)), matrix._pack_rows
+        request = PreloadBlocks(list_blocks("p0", "p1"), ())
+        task = asyncio.create_task(worker._preload_blocks(request))
+        create_block = open_blocks.PackedBlock
 
         def cancel_task(*arguments):
             task.cancel()
-            return pack_rows(*arguments)
+            return create_block(*arguments)
 
-        monkeypatch.setattr(matrix, "_pack_rows", cancel_task)
+        monkeypatch.setattr(open_blocks, "PackedBlock", cancel_task)
         with contextlib.suppress(asyncio.CancelledError):
             await task
         assert task.cancelled()
 
     if has_failure:
-        fail_after_call(monkeypatch, matrix, "_create_blocks", 0)
-    assert run_job(cancel_preload) == ["CancelledError()"] * has_failure
+        fail_after_call(monkeypatch, open_blocks, "PackedBlock", 1)
+    assert run_job(cancel_preload) == []
 
 
-def load_duplicates(monkeypatch):
-    def list_missing_blocks(store, blocks):
-        return [block for block in blocks if block.key not in store.blocks]
+def change_tile(monkeypatch):
+    """A page changes after its block has been verified."""
+    counter = itertools.count()
 
-    monkeypatch.setattr(RowStore, "_list_missing_blocks", list_missing_blocks)
-    return preload_duplicates
+    def create_block(content, dictionary):
+        if next(counter) == 1:
+            content = bytearray(content)
+            content[-9] ^= 1
+        return PackedBlock(content, dictionary)
 
-
-def replace_layout(monkeypatch):
-    load_blocks = job.WorkerJob.load_blocks
-
-    async def load_in_other_layout(self, request):
-        await self._store.propose_layout(OTHER_LAYOUT)
-        return await load_blocks(self, request)
-
-    monkeypatch.setattr(job.WorkerJob, "load_blocks", load_in_other_layout)
+    monkeypatch.setattr(open_blocks, "PackedBlock", create_block)
 
 
-def keep_state_after_exception(monkeypatch):
-    run_solver = RowStore.run_solver
+def omit_blocks_from_numbering(monkeypatch):
+    space, counter = feature_space.FeatureSpace, itertools.count()
+    mark_features = space._mark_features
 
-    async def restore_state(store, *arguments):
-        state = store._solver, store.blocks
-        try:
-            return await run_solver(store, *arguments)
-        except MemoryError:
-            store._solver, store.blocks = state
-            raise
+    def mark_later(*arguments):
+        if asyncio.get_running_loop().name != "worker-0" or next(counter):
+            mark_features(*arguments)
 
-    monkeypatch.setattr(RowStore, "run_solver", restore_state)
-    fail_after_call(monkeypatch, model, "_merge_keys", 1)
+    monkeypatch.setattr(space, "_mark_features", mark_later)
 
 
-DEFECTS = {
-    load_duplicates: "has other rows",
-    replace_layout: "dense_features=(5,), expected (0,)",
-    keep_state_after_exception: "differ from the numbering",
-}
+@pytest.mark.parametrize(
+    ("add_defect", "error"),
+    [(change_tile, "CorruptBlockError"), (omit_blocks_from_numbering, "StateMismatchError")],
+)
+def test_verification_detects_a_defect_and_the_worker_reloads(monkeypatch, add_defect, error):
+    add_defect(monkeypatch)
+    assert error in run_job()[-1]
 
 
-@pytest.mark.parametrize("add_defect", DEFECTS)
-def test_verification_detects_a_defect_and_the_worker_reloads(monkeypatch, add_defect):
-    assert DEFECTS[add_defect] in run_job(add_defect(monkeypatch))[-1]
-
-
-@pytest.mark.parametrize("add_defect", DEFECTS)
-def test_defect_commits_wrong_sums_without_verification(monkeypatch, add_defect):
-    monkeypatch.setattr(worker_solver.WorkerSolver, "verify_state", lambda *_: None)
+def test_defect_commits_wrong_sums_without_verification(monkeypatch):
+    omit_blocks_from_numbering(monkeypatch)
+    for module in block_scanner, pass_runner:
+        monkeypatch.setattr(module, "check_chunk", lambda *_: None)
     with pytest.raises(Violation, match="sums differ"):
-        run_job(add_defect(monkeypatch))
+        run_job()

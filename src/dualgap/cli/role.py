@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import re
 from pathlib import Path
 
 from dualgap.cluster.settings import (
@@ -21,12 +22,14 @@ from dualgap.transport.addresses import (
 )
 
 DEFAULT_PORTS = {"coordinator": 7400, "server": 7401, "worker": 7402, "metadata": 7403}
+MIN_MEMORY_LIMIT = 500 * 10**6
 IMPORT_DIRECTORY_HELP = "the only directory or URI that `dualgap import --on-workers` may read"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     role = parser.get_default("command")
     parser.set_defaults(import_directory=None, peer_ports=None, ready_port=None, threads=None)
+    parser.set_defaults(memory_limit=None)
     parser.add_argument(
         "--data-directory",
         type=Path,
@@ -69,6 +72,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         parser.add_argument(
             "--threads", type=int, metavar="T", help="default: the cores that this process may use"
         )
+        parser.add_argument(
+            "--memory-limit",
+            type=parse_byte_count,
+            metavar="SIZE",
+            help="such as 24GB or 512MiB; rows beyond it are read from the disk in each round "
+            "(default: the machine's or the container's memory)",
+        )
         parser.add_argument("--import-directory", metavar="DIR", help=IMPORT_DIRECTORY_HELP)
     elif role == "metadata":
         parser.add_argument(
@@ -84,6 +94,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def parse_ports(text: str) -> tuple[int, ...]:
     return tuple(map(int, text.split(",")))
+
+
+def parse_byte_count(text: str) -> int:
+    """As in Kubernetes, G and GB are 10^9 bytes, and Gi and GiB are 2^30."""
+    match = re.fullmatch(r"(\d+(?:\.\d+)?) ?(?:([kmgt])(i?))?b?", text.lower())
+    if match:
+        exponent = " kmgt".index(match[2] or " ")
+        byte_count = int(float(match[1]) * (1024 if match[3] else 1000) ** exponent)
+        if byte_count >= MIN_MEMORY_LIMIT:
+            return byte_count
+    raise argparse.ArgumentTypeError(
+        f"expected a size of at least 500MB, such as 24GB or 512MiB, got {text!r}"
+    )
 
 
 def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
@@ -116,6 +139,7 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         peer_ports=arguments.peer_ports,
         ready_port=arguments.ready_port,
         thread_count=arguments.threads or count_cores(),
+        memory_limit=arguments.memory_limit,
         is_insecure=arguments.insecure,
     )
 

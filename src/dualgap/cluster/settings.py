@@ -51,6 +51,7 @@ class NodeSettings:
     ready_port: int | None = None
     caches_blocks: bool = True
     thread_count: int = 1
+    memory_limit: int | None = None
     is_insecure: bool = False
     has_plaintext_metadata: bool = False
 

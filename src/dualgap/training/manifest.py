@@ -15,7 +15,7 @@ from dualgap.protocol.intervals import count_expired_rows
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.rows.decay import Decay
 from dualgap.schema.specification import FeatureSpecification
-from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.local.block_table import BlockSelection
 from dualgap.solver.parameters import ShardStep
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import WEIGHTS_PART

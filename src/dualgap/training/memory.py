@@ -10,7 +10,11 @@ from dualgap.solver.problem import Problem
 
 # The leader plans with this fraction of a worker's memory.
 MAX_MEMORY_FRACTION = 0.8
-SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 92
+SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 40
+DUAL_BYTES_PER_ROW = 20
+# The interpreter, the kernels and the buffers of a worker.
+PROCESS_BYTES = 300e6
+MAX_RESIDENT_FRACTION = 0.9
 WORKER_BYTES_PER_ROW, WORKER_BYTES_PER_NONZERO, WORKER_BYTES_PER_DENSE_VALUE = 56, 4, 8
 _REMEDY = "add machines, or use fewer rows or distinct features"
 
@@ -22,6 +26,16 @@ def estimate_shard_bytes(problem: Problem) -> float:
 def estimate_row_bytes(row_count: int, nonzero_count: int, dense_count: int) -> int:
     row_bytes = WORKER_BYTES_PER_ROW + WORKER_BYTES_PER_DENSE_VALUE * dense_count
     return row_bytes * row_count + WORKER_BYTES_PER_NONZERO * nonzero_count
+
+
+def estimate_dual_bytes(row_count: int) -> int:
+    return DUAL_BYTES_PER_ROW * row_count
+
+
+def compute_resident_bytes(memory_byte_count: float, row_count: int, column_count: int) -> float:
+    """Return the memory that remains for a worker's mapped rows."""
+    used = PROCESS_BYTES + estimate_dual_bytes(row_count) + WORKER_BYTES_PER_COLUMN * column_count
+    return MAX_RESIDENT_FRACTION * memory_byte_count - used
 
 
 def estimate_worker_columns(

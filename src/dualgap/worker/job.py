@@ -12,13 +12,9 @@ from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.runtime.tasks import TaskSet
+from dualgap.solver.local.block_table import StateMismatchError
 from dualgap.solver.local.model import ModelPayloads
-from dualgap.solver.local.worker_solver import (
-    StateMismatchError,
-    StepInput,
-    StepResult,
-    WorkerSolver,
-)
+from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
 from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
@@ -65,7 +61,7 @@ class WorkerJob:
         """Return the stored size of the blocks that were not in memory."""
         self._blocks.update((block.block_id, block) for block in request.blocks)
         owned = filter(None, map(self._blocks.get, request.owned_block_ids))
-        loads = self._store.load_rows(request.blocks, self._problem.class_labels, owned)
+        loads = self._store.load_rows(request.blocks, owned)
         byte_count, _ = await gather_results(
             [loads, self._store.load_duals(request.groups, self._blocks)]
         )
@@ -86,7 +82,7 @@ class WorkerJob:
             return TransferFailure(str(error), error.address, is_internal_error=is_internal)
         except StateMismatchError as error:
             # The next attempt reads the rows and the duals from storage.
-            await self._store.release_blocks(lambda _: True, self._problem.dense_features)
+            await self._store.release_blocks(lambda _: True)
             return TransferFailure(str(error), None, is_internal_error=True)
         except UnavailableError as error:
             return TransferFailure(str(error), None, isinstance(error, DiskFullError))
@@ -100,7 +96,7 @@ class WorkerJob:
         selected = self._select_blocks(block_ids)
         if not store.has_blocks(selected):
             owned = map(self._blocks.__getitem__, assigned_ids)
-            await store.load_rows(selected.blocks, self._problem.class_labels, owned)
+            await store.load_rows(selected.blocks, owned)
         duals = await store.get_duals(request.groups, self._blocks, selected)
         timer.end_phase("load")
         payloads, model_byte_count = list[ModelPayloads](), 0
@@ -191,7 +187,6 @@ class WorkerJob:
         self, solver: WorkerSolver, control: AttemptControl, step: StepInput, timer: PhaseTimer
     ) -> StepResult:
         request = control.request
-        solver.verify_state(step.problem, step.selection)
         if request.phase != "pass":
             solver.prepare_scan(step)
             timer.end_phase("decode")

@@ -1,6 +1,7 @@
 """The worker: holds blocks in memory and runs the leader's newest attempt on them."""
 
 import asyncio
+import gc
 import math
 from collections.abc import Callable
 from functools import partial
@@ -36,8 +37,9 @@ from dualgap.training.messages import (
 from dualgap.worker.attempt_control import AttemptControl
 from dualgap.worker.free_memory import trim_heap
 from dualgap.worker.job import RecentResults, WorkerJob
+from dualgap.worker.open_blocks import READ_TIMEOUT
 from dualgap.worker.operations import add_operation_handlers
-from dualgap.worker.row_store import READ_TIMEOUT, RowStore
+from dualgap.worker.row_store import RowStore
 from dualgap.worker.shard_exchange import ShardExchange
 
 # An idle worker keeps its rows in memory for this long, which covers retraining every few hours.
@@ -88,7 +90,7 @@ class Worker:
             )
 
     def _release_segments(self, segments: set[Digest]) -> None:
-        blocks = self._store.blocks
+        blocks = self._store.open_blocks.blocks
         if keys := {
             key for key, block in blocks.items() if block.reference.location.blob in segments
         }:
@@ -96,6 +98,7 @@ class Worker:
 
     async def _discard_rows(self, is_released: Callable[[int], bool]) -> None:
         await self._store.release_blocks(is_released)
+        gc.collect()  # A reference cycle would keep a deleted file mapped, and so on the disk.
         trim_heap()
 
     async def _register_files(self) -> None:
@@ -107,7 +110,8 @@ class Worker:
         while True:
             await self._link.wait_until_idle()
             self._job, self._results = None, {}
-            if self._store.blocks and get_loop_time() - self._use_time >= self._retention_seconds:
+            is_expired = get_loop_time() - self._use_time >= self._retention_seconds
+            if is_expired and self._store.open_blocks.blocks:
                 self._exchange = ShardExchange(self._context)
                 await self._discard_rows(lambda _: True)
 
@@ -142,9 +146,7 @@ class Worker:
                     raise UnavailableError(f"load {request.attempt_id} belongs to an earlier job")
                 self._job, keys = None, {block.key for block in request.blocks}
                 self._cancel_attempt()
-                await self._store.release_blocks(
-                    lambda key: key not in keys, request.problem.dense_features
-                )
+                await self._store.release_blocks(lambda key: key not in keys)
                 plans = request.plan, *request.active_plans
                 self._results = {plan: self._results.get(plan, {}) for plan in plans}
                 self._job = WorkerJob(
@@ -166,10 +168,6 @@ class Worker:
                 raise UnavailableError("the preload was cancelled for the load of a job")
 
         start_time = await self._start_load()
-        async with self._job_lock:
-            # A job that has no rows here yet has already fixed their layout.
-            if self._job is None:
-                await self._store.propose_layout(request.dense_features)
         byte_count = await await_with_check(
             self._store.preload_rows(request.blocks),
             require_no_waiting_job,

@@ -1,4 +1,4 @@
-"""A worker's rows and duals in memory, by Block.key. All of it is a cache of stored state."""
+"""A worker's rows and duals, by Block.key. All of it is a cache of stored state."""
 
 import asyncio
 import logging
@@ -12,8 +12,7 @@ import numpy as np
 from dualgap.checkpoints.duals import DualArray, Duals, read_duals
 from dualgap.errors import MemoryFullError
 from dualgap.node.context import NodeContext
-from dualgap.operations.block_groups import decode_groups, split_blocks
-from dualgap.runtime.concurrency import map_concurrently, run_blocking
+from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import WorkerSolver
@@ -21,21 +20,15 @@ from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import Block, DualGroup, select_block
-from dualgap.training.memory import estimate_row_bytes, require_memory
+from dualgap.training.memory import estimate_dual_bytes, require_memory
+from dualgap.worker.open_blocks import READ_TIMEOUT, OpenBlocks, count_stored_bytes
 
 logger = logging.getLogger(__name__)
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
-READ_TIMEOUT = 60.0
-# One batch is decoded while the next is in transit, so batches are only as large as is needed to
-# keep the servers and the threads busy, and to repay the millisecond that each batch costs.
-READ_BATCH_BYTES_PER_THREAD = 4 * 2**20
-CONCURRENT_READ_BATCHES = 3
-# Features keep their numbers when their rows leave, until the rows have been replaced this often.
-MAX_TURNOVER = 2
-# Rows that no job needs yet may fill this fraction of the memory.
-MAX_PRELOADED_MEMORY_FRACTION = 0.6
+# Rows that no job needs yet stay open while all rows fill at most this fraction of the memory.
+MAX_PRELOADED_MEMORY_FRACTION = 0.5
 
 
 class Selection:
@@ -53,13 +46,16 @@ class Selection:
 
 
 class RowStore:
-    """blocks are those of the solver, whose rows have the layout for dense_features."""
+    """blocks are those that jobs have loaded. The solver gets them at its next call.
+
+    So a load never waits for a step, and the rows of an import do not enlarge a job's numbering.
+    """
 
     def __init__(self, context: NodeContext, blobs: BlobClient, block_cache: BlockCache) -> None:
         self.threads = Threads(context.thread_count)
-        self.dense_features: tuple[int, ...] = ()
         self.lock = asyncio.Lock()
         self.blocks: dict[int, Block] = {}
+        self.open_blocks = OpenBlocks(block_cache, self.threads, context.memory_byte_count)
         self._solver: WorkerSolver | None = None
         self._context = context
         self._blobs = blobs
@@ -74,7 +70,7 @@ class RowStore:
         return selected.checked_blocks is self.blocks
 
     def count_features(self) -> int:
-        return self._solver.matrix.numbering.count if self._solver else 0
+        return self._solver.count_features() if self._solver else 0
 
     async def run_solver(
         self,
@@ -84,10 +80,13 @@ class RowStore:
     ) -> Result:
         """Call function with the solver in a thread. The caller must hold lock.
 
-        Unless function returns, the solver and its rows are discarded. A cancellation does not
-        interrupt function, but it hides an exception.
+        Unless function returns, the solver and its rows are discarded, so that the next load
+        verifies them again. A cancellation does not interrupt function, but it hides an exception.
         """
-        self._solver = self._solver or WorkerSolver(self.dense_features, self.threads)
+        self._solver = self._solver or WorkerSolver(self.threads)
+        if len(self._solver.blocks) < len(self.blocks):
+            keys = (key for key in self.blocks if key not in self._solver.blocks)
+            self._solver.add_blocks({key: self.open_blocks.packed_blocks[key] for key in keys})
         # An exception outlives this call, so none of its frames may keep the solver in memory.
         solvers, has_returned = [self._solver], False
 
@@ -101,77 +100,56 @@ class RowStore:
             has_returned = True
             return result
 
+        feature_count = self.count_features()
         try:
-            return await run_blocking(call_function)
+            result = await run_blocking(call_function)
         except BaseException as error:
             if not has_returned:
-                self._discard_solver()
+                self.open_blocks.close_blocks(self.blocks)
+                self._solver, self.blocks = None, {}
                 logger.warning("solver_state_discarded error=%r", error)
             raise
+        if self.count_features() != feature_count:
+            self.open_blocks.limit_resident_blocks((), self.count_features())
+        return result
 
-    def _discard_solver(self) -> None:
-        self._solver, self.blocks = None, {}
-
-    async def release_blocks(
-        self, is_released: Callable[[int], bool], dense_features: tuple[int, ...] | None = None
-    ) -> None:
-        """Release the selected keys, or all blocks if their layout is not for dense_features."""
-        async with self._load_lock, self.lock:
-            if dense_features is not None and dense_features != self.dense_features:
-                self._discard_solver()
-                self.dense_features = dense_features
-            for parts in self._duals.values():
-                parts[:] = [part for part in parts if not all(map(is_released, part.keys))]
-            if self._solver is None:
-                return
-            matrix = self._solver.matrix
-            kept = {key: block for key, block in self.blocks.items() if not is_released(key)}
-            count = sum(block.reference.nonzero_count for block in kept.values())
-            removed_count = sum(block.nonzero_count for block in matrix.blocks.values()) - count
-            if matrix.removed_nonzero_count + removed_count >= MAX_TURNOVER * count:
-                self._discard_solver()
-            else:
-                removed_keys, self.blocks = self.blocks.keys() - kept, kept
-                await self.run_solver(WorkerSolver.remove_blocks, removed_keys)
-
-    async def propose_layout(self, dense_features: tuple[int, ...]) -> None:
-        """Adopt the layout of an import, if that is cheap. No job may exist or start meanwhile."""
-        is_changed = dense_features != self.dense_features
-        # Rows that a job has used keep their layout, which a warm start will inherit.
-        if is_changed and not (any(self._duals.values()) or self._load_lock.locked()):
-            await self.release_blocks(lambda _: False, dense_features)
+    async def release_blocks(self, is_released: Callable[[int], bool]) -> None:
+        """Release the rows and duals of the selected keys. Their files stay in the cache."""
+        async with self._load_lock:
+            await self._release_blocks(is_released)
 
     async def preload_rows(self, blocks: Sequence[Block]) -> int:
-        """Like load_rows, for an import. A job with other dense features reads the rows again."""
-        blocks, available = self._list_missing_blocks(blocks), self._context.memory_byte_count
-        required = self._estimate_bytes([*self.blocks.values(), *blocks])
-        if available and required > MAX_PRELOADED_MEMORY_FRACTION * available:
+        """Like load_rows, for an import. Rows that would crowd the memory only go to the disk."""
+        size = count_stored_bytes([*self.open_blocks.blocks.values(), *blocks])
+        if size > MAX_PRELOADED_MEMORY_FRACTION * self.open_blocks.memory_byte_count:
+            locations = {block.key: block.reference.location for block in blocks}
+            await self._block_cache.store_ranges(locations, READ_TIMEOUT)
             return 0
-        return await self.load_rows(blocks, None)
+        async with self._load_lock:
+            return await self.open_blocks.open_blocks(blocks, self.count_features())
 
     async def load_rows(
-        self,
-        blocks: Sequence[Block],
-        labels: tuple[float, float] | None,
-        owned_blocks: Iterable[Block] | None = None,
+        self, blocks: Sequence[Block], owned_blocks: Iterable[Block] | None = None
     ) -> int:
-        """Return the stored size of those blocks that were not in memory.
+        """Return the stored size of those blocks that were not open, or raise MemoryFullError.
 
         If memory is short, only blocks and owned_blocks remain. With None, nothing is released.
         """
         if all(block.key in self.blocks for block in blocks):
             return 0
         async with self._load_lock:
-            missing = await self._reserve_memory(blocks, owned_blocks)
-            batches = split_blocks(missing, READ_BATCH_BYTES_PER_THREAD * self.threads.count)
-            byte_count = sum(block.reference.location.length for block in missing)
-            # Batches are added in order, so that equal loads number the features equally.
-            turns = [asyncio.Event() for _ in range(len(batches) + 1)]
-            turns[0].set()
-            items = zip(batches, turns, turns[1:], strict=False)
-            await map_concurrently(
-                lambda item: self._load_batch(*item, labels), items, CONCURRENT_READ_BATCHES
+            added = {block.key: block for block in blocks}
+            if self._estimate_bytes(self.blocks | added) > self.open_blocks.memory_byte_count:
+                kept = self.blocks.values() if owned_blocks is None else owned_blocks
+                needed = {block.key: block for block in kept} | added
+                await self._release_blocks(lambda key: key not in needed)
+                self._require_memory(needed)
+            byte_count = await self.open_blocks.open_blocks(
+                blocks, self.count_features(), lambda: self._require_memory(self.blocks | added)
             )
+            # A failed step may have closed some meanwhile.
+            opened = self.open_blocks.blocks
+            self.blocks = self.blocks | {key: added[key] for key in added if key in opened}
             return byte_count
 
     async def load_duals(self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]) -> None:
@@ -219,54 +197,23 @@ class RowStore:
     def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
         self._duals.setdefault(state, []).append(duals)
 
-    def _list_missing_blocks(self, blocks: Sequence[Block]) -> list[Block]:
-        """Return one block for each missing key. Concurrent imports of a file repeat its keys."""
-        missing = {block.key: block for block in blocks if block.key not in self.blocks}
-        return list(missing.values())
-
-    async def _reserve_memory(
-        self, blocks: Sequence[Block], owned_blocks: Iterable[Block] | None
-    ) -> list[Block]:
-        """Return the blocks to load, or raise MemoryFullError."""
-        missing, available = self._list_missing_blocks(blocks), self._context.memory_byte_count
-        if not available or self._estimate_bytes([*self.blocks.values(), *missing]) <= available:
-            return missing
-        kept = self.blocks.values() if owned_blocks is None else owned_blocks
-        needed = list({block.key: block for block in (*kept, *blocks)}.values())
-        required, owner = self._estimate_bytes(needed), f"worker {self._context.node_id} has"
-        require_memory(required, available, "the assigned rows", owner, MemoryFullError)
-        # Blocks that were loaded together share their arrays, so removing some would free nothing.
+    async def _release_blocks(self, is_released: Callable[[int], bool]) -> None:
         async with self.lock:
-            self._discard_solver()
-        return needed
+            for parts in self._duals.values():
+                parts[:] = [part for part in parts if not all(map(is_released, part.keys))]
+            keys = list(filter(is_released, self.open_blocks.blocks))
+            self.open_blocks.close_blocks(keys)
+            self.blocks = {key: block for key, block in self.blocks.items() if not is_released(key)}
+            if not self.blocks:
+                self._solver = None
+            elif self._solver and (keys := [key for key in keys if key in self._solver.blocks]):
+                await self.run_solver(WorkerSolver.remove_blocks, keys)
 
-    def _estimate_bytes(self, blocks: Sequence[Block]) -> int:
-        references = [block.reference for block in blocks]
-        return estimate_row_bytes(
-            sum(reference.row_count for reference in references),
-            sum(reference.nonzero_count for reference in references),
-            len(self.dense_features),
-        )
+    def _estimate_bytes(self, blocks: Mapping[int, Block]) -> int:
+        row_count = sum(block.reference.row_count for block in blocks.values())
+        return estimate_dual_bytes(row_count) + self.open_blocks.heap_byte_count
 
-    async def _load_batch(
-        self,
-        blocks: Sequence[Block],
-        turn: asyncio.Event,
-        next_turn: asyncio.Event,
-        labels: tuple[float, float] | None,
-    ) -> None:
-        def add_groups(solver: WorkerSolver) -> None:
-            solver.add_groups(groups, list(map(select_block, blocks)), labels)
-            # An executor that fails to start a thread raises, but may still run the call later.
-            if solver is self._solver:
-                self.blocks = self.blocks | {block.key: block for block in blocks}
-
-        locations = [block.reference.location for block in blocks]
-        buffers = await self._block_cache.read_blocks(
-            locations, READ_TIMEOUT, [block.key for block in blocks]
-        )
-        groups = await run_blocking(decode_groups, blocks, buffers, self.threads)
-        await turn.wait()
-        async with self.lock:
-            await self.run_solver(add_groups)
-        next_turn.set()
+    def _require_memory(self, blocks: Mapping[int, Block]) -> None:
+        subject = "the duals of the assigned rows, and those rows that its disk cannot hold,"
+        sizes = self._estimate_bytes(blocks), self.open_blocks.memory_byte_count
+        require_memory(*sizes, subject, f"worker {self._context.node_id} has", MemoryFullError)
