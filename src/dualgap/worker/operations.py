@@ -14,8 +14,8 @@ from dualgap.checkpoints.stored_models import ModelCache
 from dualgap.model.metrics import MetricSums, merge_metric_sums, sum_checked_metrics
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
-from dualgap.operations.audit_tasks import RETRY_TIMEOUT, AuditTasks
-from dualgap.operations.block_groups import batch_blocks, read_packed_blocks
+from dualgap.operations.audit_tasks import AuditTasks
+from dualgap.operations.block_groups import RETRY_TIMEOUT, batch_blocks, read_packed_blocks
 from dualgap.operations.worker_calls import run_operation
 from dualgap.operations.worker_operations import (
     POLL_SECONDS,

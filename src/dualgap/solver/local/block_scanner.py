@@ -195,8 +195,10 @@ class BlockScanner:
             if thread not in buffers:
                 buffers[thread] = create_chunk(scan.table), *create_batch(len(scan.dense_weights))
             row_sums = allocate_aligned((SUM_COUNT + 1,), np.dtype(np.float64))
-            scan_tiles(scan, *group, *buffers[thread], parts[thread]._replace(row_sums=row_sums))
-            check_chunk(buffers[thread][0], self._selection)
+            (visits, sign), (chunk, batch, dense) = group, buffers[thread]
+            sums = parts[thread]._replace(row_sums=row_sums)
+            scan_tiles(scan, visits, sign, chunk, batch, dense, sums)
+            check_chunk(chunk, self._selection)
             return row_sums
 
         buffers: dict[int, tuple[Chunk, Floats, Floats]] = {}

@@ -8,9 +8,10 @@ records and sums. Every sparse feature has a rank in the numbering, and one with
 import itertools
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.packed.layout import TILE_ROW_COUNT
@@ -100,6 +101,20 @@ class FeatureSpace:
         self.blocks: dict[int, PackedBlock] = {}
         self.generation = self.reset_count = 0
         self._reset_numberings()
+
+    def _reset_numberings(self) -> None:
+        self.numbering = self.slots = EMPTY_NUMBERING
+        # The private number 0 is padding. It has no feature, and so the spare rank and slot.
+        self.private_features: Indices = np.full(1, TARGET_MASK + 1, np.uint32)
+        self.private_ranks = self.private_slots = np.zeros(1, np.uint32)
+        self.slot_ranks = self._private_order = np.zeros(0, np.uint32)
+        self._tile_counts, self._is_valued = np.zeros(1, np.uint32), np.zeros(1, bool)
+        self._targets = Targets(self.dense_features)
+        self._spread_targets: dict[int, Targets] = {}
+        self._tables: dict[int, tuple[list[BlockSelection], BlockTable]] = {}
+        self._digests: set[str] = set()
+        self._unnumbered, self._removed_nonzero_count = set(self.blocks), 0
+        self.reset_count += 1
 
     def add_blocks(self, blocks: Mapping[int, PackedBlock]) -> None:
         self._unnumbered.update(key for key in blocks if key not in self.blocks)
@@ -192,12 +207,14 @@ class FeatureSpace:
             return stored is values or bool((stored == values).all())
 
         for dtype in (np.float32, np.float64):
-            weights = np.zeros(self.numbering.feature_count + 1, dtype)
+            weights: NDArray[Any] = np.zeros(self.numbering.feature_count + 1, dtype)
             if all(visit_parts(store_part)):
                 break
         private, slots = weights[self.private_ranks], np.append(weights[self.slot_ranks], 0.0)
         result = ScanWeights(private=private.astype(np.float64), slots=slots.astype(np.float64))
-        return result._replace(**{"singles" if dtype is np.float32 else "doubles": weights})
+        if dtype is np.float32:
+            return result._replace(singles=weights)
+        return result._replace(doubles=weights)
 
     def look_up_weights(self, take_weights: Callable[[Indices], Floats]) -> ScanWeights:
         """take_weights returns the weights of some features."""
@@ -209,20 +226,6 @@ class FeatureSpace:
             return map_ranges(self.numbering, store_range, self.threads)
 
         return self.collect_weights(visit_parts)
-
-    def _reset_numberings(self) -> None:
-        self.numbering = self.slots = EMPTY_NUMBERING
-        # The private number 0 is padding. It has no feature, and so the spare rank and slot.
-        self.private_features: Indices = np.full(1, TARGET_MASK + 1, np.uint32)
-        self.private_ranks = self.private_slots = np.zeros(1, np.uint32)
-        self.slot_ranks = self._private_order = np.zeros(0, np.uint32)
-        self._tile_counts, self._is_valued = np.zeros(1, np.uint32), np.zeros(1, bool)
-        self._targets = Targets(self.dense_features)
-        self._spread_targets: dict[int, Targets] = {}
-        self._tables: dict[int, tuple[list[BlockSelection], BlockTable]] = {}
-        self._digests: set[str] = set()
-        self._unnumbered, self._removed_nonzero_count = set(self.blocks), 0
-        self.reset_count += 1
 
     def _add_dictionaries(self, dictionaries: Iterable[Dictionary]) -> None:
         """The most frequent codes of all new dictionaries get the lowest new numbers."""
@@ -297,7 +300,7 @@ def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk) -> None:
     """Replace the features of shared entries by ranks, and those of valued entries by slots."""
     row_count, valued = chunk.status[ROW_COUNT], chunk.valued
     is_known = replace_by_ranks(numbering, chunk.shared, chunk.ends[SHARED_ENDS, row_count] + 0)
-    count = np.int64(chunk.ends[VALUED_ENDS, row_count])
+    count = chunk.ends[VALUED_ENDS, row_count] + 0
     for entry in range(count):
         upcoming = valued[np.uint64(min(entry + LOOKAHEAD, count - 1))]
         if upcoming >= SHARED:

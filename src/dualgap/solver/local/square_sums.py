@@ -44,6 +44,13 @@ class SquareSums:
         self._space, self._labels = space, (0.0, 1.0)
         self._clear_sums()
 
+    def _clear_sums(self) -> None:
+        self._numberings, self._reset_count = (EMPTY_NUMBERING,) * 2, self._space.reset_count
+        self._shared, self._slots = np.zeros(1, np.float32), np.zeros(1)
+        self._private, self._terms = np.zeros((2, 1)), merge_terms([])
+        self._summed: dict[BlockSelection, None] = {}
+        self._last_selection: list[BlockSelection] | None = None
+
     @property
     def weight_sum(self) -> float:
         return max(0.0, float(self._terms[SIGNED_WEIGHT_SUM]))
@@ -115,8 +122,8 @@ class SquareSums:
         private = self._private[:, numbers].clip(0)
         features = shared + valued
         features[locations.private_indices] += private.sum(axis=0)
-        for sums, addend in zip((shared, valued), private * ~is_spread[numbers], strict=True):
-            sums[locations.private_indices] += addend
+        shared[locations.private_indices] += private[0] * ~is_spread[numbers]
+        valued[locations.private_indices] += private[1] * ~is_spread[numbers]
         # A record that has an entry has at least one term, whatever was rounded or lost.
         min_weight, min_square = np.nan_to_num(self._terms[[MIN_WEIGHT, MIN_SQUARE]], posinf=0.0)
         min_term = self._terms[[MIN_WEIGHT, MIN_SQUARE]].min() if min_weight else 0.0
@@ -126,13 +133,6 @@ class SquareSums:
             private.sum(axis=0).clip(min_term),
             valued[locations.slot_indices].clip(min_square),
         )
-
-    def _clear_sums(self) -> None:
-        self._numberings, self._reset_count = (EMPTY_NUMBERING,) * 2, self._space.reset_count
-        self._shared, self._slots = np.zeros(1, np.float32), np.zeros(1)
-        self._private, self._terms = np.zeros((2, 1)), merge_terms([])
-        self._summed: dict[BlockSelection, None] = {}
-        self._last_selection: list[BlockSelection] | None = None
 
     def _update_arrays(self, labels: tuple[float, float]) -> None:
         space = self._space
