@@ -13,6 +13,8 @@ from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, InvalidInputError, NotCertifiedError, UnavailableError
 from dualgap.operations import block_groups
 from dualgap.protocol.api import GetVersion, OpenImport
+from dualgap.rows.packed.reader import decode_block
+from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.parameters import StepKind
 from dualgap.solver.shard.state import WEIGHTS_PART
 from dualgap.storage.weights import WeightIndex, decode_weight_part, encode_weight_part
@@ -174,13 +176,11 @@ def test_audit_compares_a_first_version_with_the_starting_weights(
 
 
 def test_audit_detects_other_rows(shared_client, audited_version, monkeypatch):
-    decode_blocks = block_groups.decode_stored_blocks
+    def negate_labels(content, dictionary):
+        rows = decode_block(content, dictionary)
+        return pack_rows(dataclasses.replace(rows, labels=1 - rows.labels), dictionary)
 
-    def decode_and_negate_labels(content):
-        rows = decode_blocks(content)
-        return dataclasses.replace(rows, labels=1 - rows.labels)
-
-    monkeypatch.setattr(block_groups, "decode_stored_blocks", decode_and_negate_labels)
+    monkeypatch.setattr(block_groups, "PackedBlock", negate_labels)
     assert "outside their feasible range" in shared_client.audit_version(MODEL).mismatches[0]
 
 

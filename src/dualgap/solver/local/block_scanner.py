@@ -109,7 +109,7 @@ class BlockScanner:
         return count, row_sums[:SUM_COUNT]
 
     def compute_slack_factor(self, duals: Integers) -> Floats:
-        """Return the triangular factor of the rows sqrt(weight_i * slack_i) * x_i of dense values."""
+        """Return the triangular factor of the dense rows sqrt(weight_i * slack_i) * x_i."""
         return self._compute_factor(self._scan._replace(duals=duals))
 
     def compute_gram_factor(self) -> Floats:
@@ -122,7 +122,7 @@ class BlockScanner:
         return compute_factor(*(part.factor for part in parts))
 
     def add_square_sums(self, shared: Singles, slots: Floats, private: Floats) -> Floats:
-        """Add weight_i * x_ij^2 of current rows, subtract that of retired ones, and return terms."""
+        """Add weight_i * x_ij^2, or subtract it for retired rows. Return ThreadSums.terms."""
         scan = self._scan._replace(kind=SQUARE_SUMS, squares=shared, slot_squares=slots)
         table = self.table._replace(has_dense_values=False)
         _, _, parts = self._scan_blocks(scan._replace(table=table))
