@@ -95,10 +95,13 @@ def check_square_sums(table, space, square_sums, keys):
     _, locations = space.locate_features(features)
     for thread_count in (1, 3):
         is_spread = space.find_spread_features(thread_count)
-        sums = square_sums.get_sums(locations, is_spread)
+        sums = square_sums.shared[:-1].astype(float)
+        sums[locations.special_indices] = square_sums.get_special_sums(
+            locations, is_spread
+        ).features
         # Threads lose a few additions.
-        assert np.isclose(sums.features, expected[features], 1e-4, 1e-4).mean() > 0.995
-        assert sums.features.sum() == pytest.approx(expected.sum(), rel=1e-2)
+        assert np.isclose(sums, expected[features], 1e-4, 1e-4).mean() > 0.995
+        assert sums.sum() == pytest.approx(expected.sum(), rel=1e-2)
     assert square_sums.weight_sum == pytest.approx(row_weights.sum())
 
 

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.packed.layout import TILE_ROW_COUNT
-from dualgap.runtime.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_kernel, compile_subroutine
 from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import (
@@ -46,6 +46,7 @@ from dualgap.solver.local.numbering import (
     LOOKAHEAD,
     Numbering,
     NumberingBuilder,
+    create_hash_table,
     find_feature_ranks,
     find_rank,
     list_features,
@@ -69,13 +70,12 @@ StoreWeights = Callable[[Indices | slice, Floats], bool]
 
 
 class Locations(NamedTuple):
-    """The ranks of some features, and the indices among them of those that have a private number
-    or a slot."""
+    """The ranks of some features. Those with special_indices have a private number or a slot,
+    and the spare one of whichever they lack."""
 
     ranks: Indices
-    private_indices: Integers
+    special_indices: Integers
     private_numbers: Indices
-    slot_indices: Integers
     slots: Indices
 
 
@@ -107,7 +107,8 @@ class FeatureSpace:
         # The private number 0 is padding. It has no feature, and so the spare rank and slot.
         self.private_features: Indices = np.full(1, TARGET_MASK + 1, np.uint32)
         self.private_ranks = self.private_slots = np.zeros(1, np.uint32)
-        self.slot_ranks = self._private_order = np.zeros(0, np.uint32)
+        self._private_numbering, self._private_numbers = EMPTY_NUMBERING, np.zeros(1, np.uint32)
+        self.slot_ranks, self._special_bits = np.zeros(0, np.uint32), np.zeros(1, np.uint8)
         self._tile_counts, self._is_valued = np.zeros(1, np.uint32), np.zeros(1, bool)
         self._targets = Targets(self.dense_features)
         self._spread_targets: dict[int, Targets] = {}
@@ -152,7 +153,11 @@ class FeatureSpace:
         self.slot_ranks = find_feature_ranks(self.numbering, slot_features)
         self.private_ranks = find_feature_ranks(self.numbering, self.private_features)
         self.private_slots = find_feature_ranks(self.slots, self.private_features)
-        self._private_order = self.private_ranks[1:].argsort().astype(np.uint32) + 1
+        self._private_numbering = create_hash_table(np.sort(features))
+        self._private_numbers = np.append(features.argsort() + 1, 0).astype(np.uint32)
+        is_special = np.zeros(self.numbering.feature_count + 1, bool)
+        is_special[self.private_ranks] = is_special[self.slot_ranks] = True
+        self._special_bits = np.packbits(is_special, bitorder="little")
         self.generation += 1
         self._unnumbered.clear()
         self._tables.clear()
@@ -187,13 +192,11 @@ class FeatureSpace:
         """Return the indices of those ascending features that have a rank, and their locations."""
         ranks = find_feature_ranks(self.numbering, features)
         indices = np.flatnonzero(ranks < self.numbering.feature_count).astype(np.uint32)
-        ranks, order = ranks.take(indices), self._private_order
-        private_indices, items = _intersect_ranks(ranks, self.private_ranks.take(order))
-        slots = find_feature_ranks(self.slots, features.take(indices))
-        slot_indices = np.flatnonzero(slots < self.slots.feature_count)
-        return indices, Locations(
-            ranks, private_indices, order[items], slot_indices, slots[slot_indices]
-        )
+        ranks = ranks.take(indices)
+        special = np.flatnonzero(self._special_bits.take(ranks >> 3) >> (ranks & 7) & 1)
+        features = features.take(indices[special])
+        numbers = self._private_numbers[find_feature_ranks(self._private_numbering, features)]
+        return indices, Locations(ranks, special, numbers, find_feature_ranks(self.slots, features))
 
     def collect_weights(self, visit_parts: Callable[[StoreWeights], list[bool]]) -> ScanWeights:
         """visit_parts returns the results of its argument for some ranks and their weights.
@@ -288,14 +291,7 @@ def map_chunks(
         threads.deal_items(decode_part, parts, len(first_blocks))
 
 
-def _intersect_ranks(ranks: Indices, others: Indices) -> tuple[Integers, Integers]:
-    """Return the indices of the common elements in both ascending arrays."""
-    indices = ranks.searchsorted(others)
-    items = np.flatnonzero(ranks.take(indices, mode="clip") == others if len(ranks) else [])
-    return indices[items], items
-
-
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk) -> None:
     """Replace the features of shared entries by ranks, and those of valued entries by slots."""
     row_count, valued = chunk.status[ROW_COUNT], chunk.valued

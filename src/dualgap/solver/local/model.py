@@ -2,24 +2,22 @@
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from dualgap.rows.byte_planes import decode_planes, encode_planes
+from dualgap.runtime.intrinsics import get_array_address, prefetch_address, prefetch_element
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Flags, Floats, Indices, Integers, Records, Singles
-from dualgap.solver.kernels.codecs import decode_indices, encode_indices
 from dualgap.solver.kernels.limb_tables import decode_tables, encode_tables, gather_table
 from dualgap.solver.local.feature_space import FeatureSpace, Locations, ScanWeights
 from dualgap.solver.local.numbering import Numbering, find_feature_ranks, map_ranges
 from dualgap.solver.local.records import (
-    COMPACT_TYPE,
     MAX_SINGLE,
-    RECORD_TYPE,
     SparseRecords,
     create_records,
-    store_records,
+    store_record,
 )
 from dualgap.solver.local.scans import Limbs
 from dualgap.solver.local.square_sums import SquareSums
@@ -40,7 +38,8 @@ from dualgap.solver.method.model_payloads import (
 from dualgap.solver.problem import Problem
 
 # S_kj is 0 for a feature whose rows have left the worker.
-_MIN_FRACTION = 2.0**-30
+_MAX_SIGMA = 2.0**30
+_LOOKAHEAD = 24
 
 
 class ModelPayloads(NamedTuple):
@@ -58,8 +57,20 @@ class _Columns(NamedTuple):
     locations: Locations
 
 
+class _OwnSums(NamedTuple):
+    """S_kj of column i is values[indices[i]], or min_value if that is larger.
+
+    gain_factors has S_kj / S_r. If it is empty, each column has only one record.
+    """
+
+    values: Singles
+    indices: Indices
+    min_value: float
+    gain_factors: Floats
+
+
 class _ShardColumns:
-    """A shard's columns in the space, as of payload. Encoded, they take about 3 bytes each."""
+    """A shard's columns in the space, as of payload, in about 7 bytes each."""
 
     def __init__(self, space: FeatureSpace, problem: Problem, shard: int, payload: Buffer) -> None:
         def find_columns(positions: Indices, scales: Singles) -> _Columns:
@@ -68,22 +79,35 @@ class _ShardColumns:
 
         positions, scales = decode_columns(payload)
         self.payload, self.column_count = payload, len(positions)
-        indices, own_scales, locations = find_columns(positions, scales)
-        self._indices, self._ranks = encode_indices(indices), encode_indices(locations.ranks)
-        self._scales = list(map(encode_planes, own_scales))
+        indices, (square_sums, mean_squares), locations = find_columns(positions, scales)
+        self._indices, self._ranks = _encode_gaps(indices), _encode_gaps(locations.ranks)
         self._locations = locations._replace(ranks=indices[:0].copy())
+        self._square_sums, self._valued = square_sums.copy(), np.flatnonzero(mean_squares != 1)
+        self._mean_squares = mean_squares[self._valued]
         ranks = find_frequent_ranks(scales, count_frequent_columns(problem))
         self.frequent = find_columns(positions[ranks], scales.take(ranks, axis=1))
         self.frequent_ranks = ranks
 
     def decode_locations(self) -> tuple[Indices, Locations]:
-        locations = self._locations._replace(ranks=decode_indices(self._ranks))
-        return decode_indices(self._indices), locations
+        locations = self._locations._replace(ranks=_decode_gaps(self._ranks))
+        return _decode_gaps(self._indices), locations
 
     def decode_columns(self) -> _Columns:
         indices, locations = self.decode_locations()
-        scales = np.array([decode_planes(item, np.float32) for item in self._scales])
+        scales = np.empty((2, len(indices)), np.float32)
+        scales[0], scales[1] = self._square_sums, 1
+        scales[1, self._valued] = self._mean_squares
         return _Columns(indices, scales, locations)
+
+
+def _encode_gaps(values: Indices) -> NDArray[Any]:
+    """Return the differences of the ascending values, in the smallest type."""
+    gaps = np.diff(values, prepend=np.uint32(0))
+    return gaps.astype(np.min_scalar_type(gaps.max(initial=0)))
+
+
+def _decode_gaps(gaps: NDArray[Any]) -> Indices:
+    return _accumulate_values(gaps.astype(np.uint32))
 
 
 class LocalModel:
@@ -163,7 +187,7 @@ class LocalModel:
             self._records = None
             self._records = create_records(*layout, True)
             space.threads.map_items(apply_payload, shards)
-        self.records.slot_sums[:] = self.records.private_sums[:] = 0
+        self.records.slot_sums[:] = self.records.private_sums[:] = self.records.private[0] = 0
 
     def shift_drifts(self, shifts: Floats) -> None:
         """After apply_payloads, set the frequent columns' records from shifted drifts alone."""
@@ -174,6 +198,7 @@ class LocalModel:
             model = shift_drifts(model, scales, own_shifts[indices])
             columns = _Columns(np.arange(len(indices), dtype=np.uint32), scales, locations)
             self._set_records(model, columns, np.zeros(0), 0.0)
+        self.records.private[0] = 0
 
     def encode_frequent_sums(self, problem: Problem) -> bytes:
         """Return WorkerReport.frequent_sums for the changes since apply_payloads."""
@@ -182,8 +207,10 @@ class LocalModel:
         for shard, own in self._shards.items():
             indices, scales, locations = own.frequent
             values = words[locations.ranks, limb].astype(np.float64)
-            values[locations.slot_indices] += _combine_limbs(problem, slot_sums[locations.slots].T)
-            square_sums = self._square_sums.get_sums(locations, self._is_spread).features
+            special, own_sums = locations.special_indices, self._square_sums
+            values[special] += _combine_limbs(problem, slot_sums[locations.slots].T)
+            square_sums = own_sums.shared[locations.ranks].clip(own_sums.min_weight).astype(float)
+            square_sums[special] = own_sums.get_special_sums(locations, self._is_spread).features
             sums[0, shard, indices] = values * problem.scales.dual_unit
             sums[1, shard, indices] = np.minimum(1.0, square_sums / scales[0])
         return encode_singles(sums)
@@ -196,7 +223,7 @@ class LocalModel:
             indices, locations = self._shards[shard].decode_locations()
             return encode_tables(
                 gather_table(words, limb, 1, locations.ranks, indices),
-                gather_table(slot_sums, 0, 2, locations.slots, indices[locations.slot_indices]),
+                gather_table(slot_sums, 0, 2, locations.slots, indices[locations.special_indices]),
             )
 
         return self._space.threads.map_items(encode_update, range(len(self._shards)))
@@ -239,16 +266,26 @@ class LocalModel:
     ) -> bool:
         """Return whether the records hold every weight exactly."""
         (indices, scales, locations), records = columns, self.records
-        sums = self._square_sums.get_sums(locations, self._is_spread)
-        terms = _compute_terms(model, indices, scales, sums.features, changes, unit)
-        no_records = np.zeros(0, COMPACT_TYPE)
-        for items, numbers, own_sums, target in (
-            (locations.private_indices, locations.private_numbers, sums.private, records.private),
-            (locations.slot_indices, locations.slots, sums.slots, records.slot_records),
-        ):
-            store_records(terms[items], sums.features[items], own_sums, numbers, target, no_records)
+        square_sums, special = self._square_sums, locations.special_indices
+        inputs, ranks = (model, changes, unit), locations.ranks
+        sums = _OwnSums(square_sums.shared, ranks, square_sums.min_weight, np.zeros(0))
         shared = records.wide, records.compact
-        return store_records(terms, sums.features, sums.shared, locations.ranks, *shared)
+        is_exact = _set_records(*inputs, indices, scales, sums, ranks, *shared)
+        if len(special):
+            features, *parts = square_sums.get_special_sums(locations, self._is_spread)
+            own = indices[special], scales.take(special, axis=1)
+            totals = features.clip(max=MAX_SINGLE).astype(np.float32)
+            sums = _OwnSums(totals, np.arange(len(special), dtype=np.uint32), 0.0, features)
+            no_records = records.compact[:0]
+            targets = (
+                (ranks[special], *shared),
+                (locations.private_numbers, records.private, no_records),
+                (locations.slots, records.slot_records, no_records),
+            )
+            for part, target in zip(parts, targets, strict=True):
+                factors = np.divide(features, part, out=np.ones(len(part)), where=part > 0)
+                _set_records(*inputs, *own, sums._replace(gain_factors=factors), *target)
+        return is_exact
 
 
 def encode_statistics(space: FeatureSpace, limbs: Limbs, shard_count: int) -> list[bytes]:
@@ -297,28 +334,48 @@ def _group_features(features: Indices, shard_count: int) -> tuple[Indices, Integ
 
 
 @compile_kernel()
-def _compute_terms(
+def _accumulate_values(values: Indices) -> Indices:
+    """np.cumsum takes five times as long."""
+    total = 0
+    for index in range(len(values)):
+        values[index] = total = total + values[index]
+    return values
+
+
+@compile_kernel()
+def _set_records(
     model: ShardModel,
-    indices: Indices,
-    scales: Singles,
-    square_sums: Floats,
     changes: Floats,
     dual_unit: float,
-) -> Records:
-    """Return the record that each column would have alone. changes may be empty."""
-    proximal, terms = model.proximal, np.empty(len(indices), RECORD_TYPE)
+    indices: Indices,
+    scales: Singles,
+    sums: _OwnSums,
+    numbers: Indices,
+    wide: Records,
+    compact: Records,
+) -> bool:
+    """Return whether every weight is stored exactly. changes may be empty."""
+    proximal, is_exact = model.proximal, True
+    records = get_array_address(wide) if len(wide) else get_array_address(compact)
+    record_size = wide.itemsize if len(wide) else compact.itemsize
     for item in range(len(indices)):
-        index, record = indices[item], terms[item]
+        upcoming, index = np.uint64(min(item + _LOOKAHEAD, len(indices) - 1)), indices[item]
+        prefetch_address(records + record_size * numbers[upcoming], True)
+        prefetch_element(sums.values, sums.indices[upcoming])
         column = compute_column(proximal, scales[0, item], scales[1, item])
-        fraction = square_sums[item] / scales[0, item]
-        sigma = proximal.sigma or 1.0 / min(1.0, max(_MIN_FRACTION, fraction))
+        square_sum = max(sums.min_value, sums.values[sums.indices[item]])
+        sigma = proximal.sigma or min(_MAX_SIGMA, max(1.0, scales[0, item] / square_sum))
         weight = model.weight_indices[index] * column.weight_spacing
         change = changes[index] * dual_unit if len(changes) else 0.0
         gain = min(MAX_SINGLE, sigma / column.strength)
-        threshold = min(MAX_SINGLE, column.l1 / column.strength)
+        threshold = min(MAX_SINGLE, column.l1 / column.strength) if column.l1 else 0.0
         slope = model.drift_indices[index] * column.drift_spacing - column.momentum * gain * change
         # A weight of 0 starts at the point within its threshold that is nearest to the end.
         offset = 0.0 if weight else min(threshold, max(-threshold, slope))
-        record.weight, record.threshold, record.offset = weight, threshold, offset
-        record.slope, record.gain = column.gain_factor * (slope - offset), column.gain_factor * gain
-    return terms
+        slope, gain = column.gain_factor * (slope - offset), column.gain_factor * gain
+        if len(sums.gain_factors):
+            gain *= min(_MAX_SIGMA, max(1.0, sums.gain_factors[item]))
+        is_exact &= store_record(
+            wide, compact, numbers[item], (weight, threshold, slope, offset, gain)
+        )
+    return is_exact

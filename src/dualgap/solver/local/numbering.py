@@ -20,7 +20,7 @@ from dualgap.runtime.intrinsics import (
     prefetch_to_level_2,
     set_bits,
 )
-from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel
 from dualgap.solver.kernels.arrays import Indices, Integers, allocate_aligned
 from dualgap.solver.kernels.threads import Threads
 
@@ -84,14 +84,14 @@ class NumberingBuilder:
     def create_numbering(self) -> Numbering:
         if (words := self._words) is None:
             features = np.sort(np.concatenate(self._lists))
-            return _create_hash_table(features[np.diff(features, prepend=-1) != 0])
+            return create_hash_table(features[np.diff(features, prepend=-1) != 0])
         parts = np.split(words, range(_RANGE_LENGTH, len(words), _RANGE_LENGTH))
         ranks = np.cumsum([0, *self._threads.map_items(lambda part: _add_ranks(part, 0), parts)])
         pairs = list(zip(parts, ranks.tolist(), strict=False))
         self._threads.map_items(lambda pair: _add_ranks(*pair), pairs[1:])
         bitmap = Numbering(words, int(ranks[-1]))
         if bitmap.feature_count < self._min_bitmap_count:
-            return _create_hash_table(list_features(bitmap, self._threads))
+            return create_hash_table(list_features(bitmap, self._threads))
         return bitmap
 
 
@@ -128,14 +128,14 @@ def move_rows(array: NDArray[Any], old: Numbering, new: Numbering, threads: Thre
     return moved
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _locate_word(numbering: Numbering, feature: int) -> Any:
     if numbering.hash_shift:
         return np.uint64(feature) * _MULTIPLIER >> np.uint64(numbering.hash_shift)
     return np.uint64(min(feature >> 5, len(numbering.words) - 1))
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _probe_table(numbering: Numbering, feature: int) -> Any:
     index, words = _locate_word(numbering, feature), numbering.words
     while (words[index] & _LOW_MASK != feature + 1) & (words[index] != 0):
@@ -143,13 +143,13 @@ def _probe_table(numbering: Numbering, feature: int) -> Any:
     return index
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def prefetch_word(numbering: Numbering, feature: Any) -> None:
     index = np.int64(_locate_word(numbering, feature + 0))
     prefetch_to_level_2(get_array_address(numbering.words) + 8 * index)
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def find_rank(numbering: Numbering, feature: Any) -> int:
     if numbering.hash_shift:
         word = numbering.words[_probe_table(numbering, feature + 0)]
@@ -179,7 +179,8 @@ def find_feature_ranks(numbering: Numbering, features: NDArray[Any]) -> Indices:
     return ranks
 
 
-def _create_hash_table(features: Indices) -> Numbering:
+def create_hash_table(features: Indices) -> Numbering:
+    """features are distinct, and ascend."""
     bit_count = (2 * len(features) + 1).bit_length()
     table = Numbering(np.zeros(2**bit_count, np.int64), len(features), 64 - bit_count, features)
     _insert_features(table)

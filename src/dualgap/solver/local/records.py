@@ -5,15 +5,14 @@ of 1, and a slot record for its other values. Each record acts as a worker of it
 is the feature's times S_kj / S_r, where S_r is the record's part of the worker's square sum S_kj.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from dualgap.runtime.intrinsics import prefetch_element
-from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
-from dualgap.solver.kernels.arrays import Floats, Indices, Integers, Records, allocate_aligned
+from dualgap.runtime.kernels import compile_inline_subroutine
+from dualgap.solver.kernels.arrays import Integers, Records, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
-from dualgap.solver.local.numbering import LOOKAHEAD, Numbering
+from dualgap.solver.local.numbering import Numbering
 
 # Half a cache line. weight is that of the base model. change is the exact change of the binary limb
 # of v. An offset starts within +-threshold.
@@ -25,7 +24,6 @@ COMPACT_TYPE = np.dtype(
     [("change", "i8"), ("weight", "f4"), ("slope", "u2"), ("gain", "u2")], align=True
 )
 MAX_SINGLE = 1e37
-_MAX_GAIN_FACTOR = 2.0**30
 
 
 class SparseRecords(NamedTuple):
@@ -67,38 +65,24 @@ def create_records(
     )
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _round_to_bfloat(value: float) -> int:
     return int(np.float32(value).view(np.uint32)) + 0x8000 >> 16
 
 
-@compile_kernel()
-def store_records(
-    terms: Records,
-    feature_sums: Floats,
-    record_sums: Floats,
-    numbers: Indices,
-    wide: Records,
-    compact: Records,
-) -> bool:
-    """Give each number its terms, in the array that is not empty. The sums are S_kj and S_r.
+@compile_inline_subroutine
+def store_record(wide: Records, compact: Records, number: Any, terms: tuple[float, ...]) -> bool:
+    """Store the weight, threshold, slope, offset and gain in the array that is not empty.
 
-    Return whether all weights are stored exactly.
+    Return whether the weight is stored exactly.
     """
-    is_exact = True
-    for index in range(len(numbers)):
-        upcoming, source = numbers[min(index + LOOKAHEAD, len(numbers) - 1)], terms[index]
-        factor = feature_sums[index] / record_sums[index]
-        gain = min(MAX_SINGLE, source.gain * (min(_MAX_GAIN_FACTOR, factor) if factor > 1 else 1.0))
-        if len(wide):
-            prefetch_element(wide, upcoming)
-            record = wide[numbers[index]]
-            record.weight, record.change, record.threshold = source.weight, 0, source.threshold
-            record.slope, record.offset, record.gain = source.slope, source.offset, gain
-        else:
-            prefetch_element(compact, upcoming)
-            short = compact[numbers[index]]
-            short.change, short.weight = 0, source.weight
-            short.slope, short.gain = _round_to_bfloat(source.slope), _round_to_bfloat(gain)
-            is_exact &= short.weight == source.weight
-    return is_exact
+    weight, threshold, slope, offset, gain = terms
+    if len(wide):
+        record = wide[number]
+        record.weight, record.change, record.threshold = weight, 0, threshold
+        record.slope, record.offset, record.gain = slope, offset, min(MAX_SINGLE, gain)
+        return True
+    short = compact[number]
+    short.change, short.weight, short.slope = 0, weight, _round_to_bfloat(slope)
+    short.gain = _round_to_bfloat(min(MAX_SINGLE, gain))
+    return bool(short.weight == weight)

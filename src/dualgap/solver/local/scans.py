@@ -7,8 +7,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from dualgap.runtime.intrinsics import add_element, get_array_address, prefetch_to_level_2
-from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.runtime.intrinsics import (
+    add_element,
+    create_pointer,
+    get_array_address,
+    prefetch_address,
+    prefetch_to_level_2,
+)
+from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel, compile_subroutine
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import add_factor_rows
 from dualgap.solver.kernels.arrays import Floats, Integers, Singles
@@ -69,6 +75,7 @@ SIGNED_WEIGHT_SUM, MIN_WEIGHT, MIN_SQUARE, MAX_WEIGHT, MAX_SQUARE = range(5)
 NO_TERMS = 0.0, np.inf, np.inf, 0.0, 0.0
 # The coefficients of the four channels.
 _COEFFICIENTS = SCRATCH
+_LIMBS_SIZE = 8 * BINARY_LIMB_COUNT
 
 
 class StatisticsSettings(NamedTuple):
@@ -165,24 +172,27 @@ def scan_tiles(
                     _add_statistics(scan, chunk, start, size, sign, batch, dense, sums)
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def get_entries(chunk: Chunk, kind: int, row: int, row_count: int) -> tuple[Any, Any]:
     """Return the range of the items of row_count rows in a list."""
     ends = chunk.ends
     return np.uint64(ends[kind, np.uint64(row)]), np.uint64(ends[kind, np.uint64(row + row_count)])
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def _prefetch_rows(chunk: Chunk, start: int, size: int, shared: Any, slots: Any) -> None:
     for entry in range(*get_entries(chunk, SHARED_ENDS, start, size)):
-        prefetch_to_level_2(get_array_address(shared) + shared.strides[0] * chunk.shared[entry])
+        address = get_array_address(shared) + shared.strides[0] * chunk.shared[entry]
+        prefetch_to_level_2(address)
+        if shared.ndim > 1:  # A quarter of the rows of limbs end in the next line.
+            prefetch_to_level_2(address + shared.strides[0] - 1)
     for entry in range(*get_entries(chunk, VALUED_ENDS, start, size)):
         target = chunk.valued[entry]
         if target >= SHARED:
             prefetch_to_level_2(get_array_address(slots) + slots.strides[0] * (target - SHARED))
 
 
-@compile_inline_kernel
+@compile_inline_subroutine
 def sum_private_weights(chunk: Chunk, row: int, weights: Floats) -> float:
     numbers, margin = chunk.private, 0.0
     first, stop = get_entries(chunk, PRIVATE_ENDS, row, 1)
@@ -193,7 +203,7 @@ def sum_private_weights(chunk: Chunk, row: int, weights: Floats) -> float:
     return margin
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _add_margins(weights: ScanWeights, chunk: Chunk, start: int, size: int, batch: Floats) -> None:
     singles, doubles, private, slots = weights
     if len(singles):
@@ -214,7 +224,7 @@ def _add_margins(weights: ScanWeights, chunk: Chunk, start: int, size: int, batc
         batch[MARGIN + index] += margin
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _compute_slacks(loss: int, size: int, batch: Floats) -> None:
     for index in range(size):
         dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
@@ -233,7 +243,7 @@ def _add_weighted_rows(batch: Floats, field: int, size: int, dense: Floats, fact
     add_factor_rows(factor, dense, size)
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _measure_terms(
     chunk: Chunk, start: int, size: int, sign: float, batch: Floats, terms: Floats
 ) -> None:
@@ -253,7 +263,7 @@ def _measure_terms(
     terms[MAX_SQUARE] = max(terms[MAX_SQUARE], -sign * max_square)
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _add_squares(
     scan: Scan, chunk: Chunk, start: int, size: int, sign: float, batch: Floats, private: Floats
 ) -> None:
@@ -305,7 +315,7 @@ def _add_statistics(
     _add_valued_sums(scan, chunk, start, size, batch, sums.limbs.valued)
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _start_duals(
     settings: RowSettings, statistics: StatisticsSettings, sign: float, size: int, batch: Floats
 ) -> None:
@@ -327,7 +337,7 @@ def _start_duals(
         batch[_COEFFICIENTS + SQUARE_CHANNEL * BATCH_SIZE + index] = sign * (upper - lower)
 
 
-@compile_kernel(_nrt=False)
+@compile_subroutine
 def _add_binary_sums(
     settings: RowSettings,
     chunk: Chunk,
@@ -338,17 +348,43 @@ def _add_binary_sums(
     shared: Integers,
 ) -> None:
     for index in range(size):
-        for channel in range(BINARY_LIMB_COUNT):
-            integer = np.int64(batch[_COEFFICIENTS + channel * BATCH_SIZE + index])
-            if integer != 0:
-                for entry in range(*get_entries(chunk, PRIVATE_ENDS, start + index, 1)):
-                    private[chunk.private[entry], channel] += integer
-                for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
-                    limb = BINARY_LIMB_COUNT * np.int64(chunk.shared[entry]) + channel
-                    add_element(shared, limb, integer, settings.is_cross_thread)
+        dual, upper, lower = _get_coefficients(batch, index)
+        first, stop = get_entries(chunk, PRIVATE_ENDS, start + index, 1)
+        for entry in range(first, stop, np.uint64(PRIVATE_GROUP_SIZE)):
+            for lane in range(PRIVATE_GROUP_SIZE):
+                number = np.int64(chunk.private[entry + np.uint64(lane)])
+                limbs = create_pointer(get_array_address(private) + _LIMBS_SIZE * number, np.int64)
+                limbs[DUAL_CHANNEL] += dual
+                limbs[UPPER_CHANNEL] += upper
+                limbs[LOWER_CHANNEL] += lower
+    address, is_cross_thread = get_array_address(shared), settings.is_cross_thread
+    last = max(1, chunk.ends[SHARED_ENDS, np.uint64(start + size)]) - 1
+    for index in range(size):
+        dual, upper, lower = _get_coefficients(batch, index)
+        channel, limit = (UPPER_CHANNEL, upper) if upper else (LOWER_CHANNEL, lower)
+        for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
+            upcoming = (
+                address + _LIMBS_SIZE * chunk.shared[np.uint64(min(last, np.int64(entry) + 8))]
+            )
+            prefetch_address(upcoming, True)
+            prefetch_address(upcoming + 16, True)
+            first_limb = BINARY_LIMB_COUNT * np.int64(chunk.shared[entry])
+            add_element(shared, first_limb + DUAL_CHANNEL, dual, is_cross_thread)
+            add_element(shared, first_limb + channel, limit, is_cross_thread)
+            if upper != 0 and lower != 0:
+                add_element(shared, first_limb + LOWER_CHANNEL, lower, is_cross_thread)
 
 
-@compile_kernel(_nrt=False)
+@compile_inline_subroutine
+def _get_coefficients(batch: Floats, index: int) -> tuple[Any, Any, Any]:
+    return (
+        np.int64(batch[_COEFFICIENTS + DUAL_CHANNEL * BATCH_SIZE + index]),
+        np.int64(batch[_COEFFICIENTS + UPPER_CHANNEL * BATCH_SIZE + index]),
+        np.int64(batch[_COEFFICIENTS + LOWER_CHANNEL * BATCH_SIZE + index]),
+    )
+
+
+@compile_subroutine
 def _add_valued_sums(
     scan: Scan, chunk: Chunk, start: int, size: int, batch: Floats, private: Integers
 ) -> None:

@@ -29,7 +29,7 @@ _PART_LENGTH = 2**16
 
 
 class RecordSums(NamedTuple):
-    """For some Locations, S_kj of each feature, and S_r of each of its records."""
+    """For the special features of some Locations, S_kj, and S_r of each kind of record."""
 
     features: Floats
     shared: Floats
@@ -38,7 +38,10 @@ class RecordSums(NamedTuple):
 
 
 class SquareSums:
-    """The sums of some blocks of space. Only blocks that are added or removed are read."""
+    """The sums of some blocks of space. Only blocks that are added or removed are read.
+
+    shared has S_r by rank, which is S_kj unless the feature is special.
+    """
 
     def __init__(self, space: FeatureSpace) -> None:
         self._space, self._labels = space, (0.0, 1.0)
@@ -46,7 +49,7 @@ class SquareSums:
 
     def _clear_sums(self) -> None:
         self._numberings, self._reset_count = (EMPTY_NUMBERING,) * 2, self._space.reset_count
-        self._shared, self._slots = np.zeros(1, np.float32), np.zeros(1)
+        self.shared, self._slots = np.zeros(1, np.float32), np.zeros(1)
         self._private, self._terms = np.zeros((2, 1)), merge_terms([])
         self._summed: dict[BlockSelection, None] = {}
         self._last_selection: list[BlockSelection] | None = None
@@ -98,7 +101,7 @@ class SquareSums:
         def add_part(start: int) -> None:
             part = slice(start, start + _PART_LENGTH)
             with np.errstate(over="ignore"):
-                self._shared[part] += sum_limits(limbs.binary[part])
+                self.shared[part] += sum_limits(limbs.binary[part])
 
         self._update_arrays(problem.class_labels or (0.0, 1.0))
         items = [item._replace(is_retired=False) for item in selection]
@@ -108,30 +111,28 @@ class SquareSums:
             problem.scales.limit_scale,
             problem.scales.squares,
         )
-        self._space.threads.map_items(add_part, range(0, len(self._shared), _PART_LENGTH))
+        self._space.threads.map_items(add_part, range(0, len(self.shared), _PART_LENGTH))
         self._slots += sum_squares(limbs.valued)
         private = statistics.private_limbs
         self._private += sum_limits(private.binary), sum_squares(private.valued)
         self._record_blocks(selection, statistics.terms)
 
-    def get_sums(self, locations: Locations, is_spread: Flags) -> RecordSums:
+    @property
+    def min_weight(self) -> float:
+        """A record that has an entry has at least one term, whatever was rounded or lost."""
+        return float(np.nan_to_num(self._terms[MIN_WEIGHT], posinf=0.0))
+
+    def get_special_sums(self, locations: Locations, is_spread: Flags) -> RecordSums:
         """A pass adds the entries of a private feature that is not spread to its other records."""
-        numbers, shared = locations.private_numbers, self._shared.take(locations.ranks)
-        shared, valued = shared.astype(np.float64), np.zeros(len(shared))
-        valued[locations.slot_indices] = self._slots[locations.slots]
-        private = self._private[:, numbers].clip(0)
-        features = shared + valued
-        features[locations.private_indices] += private.sum(axis=0)
-        shared[locations.private_indices] += private[0] * ~is_spread[numbers]
-        valued[locations.private_indices] += private[1] * ~is_spread[numbers]
-        # A record that has an entry has at least one term, whatever was rounded or lost.
-        min_weight, min_square = np.nan_to_num(self._terms[[MIN_WEIGHT, MIN_SQUARE]], posinf=0.0)
-        min_term = self._terms[[MIN_WEIGHT, MIN_SQUARE]].min() if min_weight else 0.0
+        numbers, min_square = locations.private_numbers, self._terms[MIN_SQUARE]
+        shared = self.shared[locations.ranks[locations.special_indices]].astype(np.float64)
+        valued, private = self._slots[locations.slots], self._private[:, numbers] * (numbers > 0)
+        min_term = min(self.min_weight, min_square)
         return RecordSums(
-            np.maximum(features, min_term, out=features),
-            np.maximum(shared, min_weight, out=shared),
-            private.sum(axis=0).clip(min_term),
-            valued[locations.slot_indices].clip(min_square),
+            np.maximum(shared + valued + private.sum(axis=0), min_term),
+            np.maximum(shared + private[0] * ~is_spread[numbers], self.min_weight),
+            np.maximum(private.sum(axis=0), min_term),
+            np.maximum(valued + private[1] * ~is_spread[numbers], min_square),
         )
 
     def _update_arrays(self, labels: tuple[float, float]) -> None:
@@ -143,7 +144,7 @@ class SquareSums:
             self._clear_sums()
         self._labels, (numbering, slots) = labels, self._numberings
         if numbering is not space.numbering:
-            self._shared = move_rows(self._shared, numbering, space.numbering, space.threads)
+            self.shared = move_rows(self.shared, numbering, space.numbering, space.threads)
             self._slots = move_rows(self._slots, slots, space.slots, space.threads)
             added_count = len(space.private_features) - self._private.shape[1]
             self._private = np.pad(self._private, [(0, 0), (0, added_count)])
@@ -163,7 +164,7 @@ class SquareSums:
             negative, positive = self._labels
             settings = RowSettings(0, negative, positive - negative, 0.0, 1.0, 1.0, 0, False)
             scanner = BlockScanner(self._space, selection, settings, np.zeros(0))
-            terms = scanner.add_square_sums(self._shared, self._slots, self._private)
+            terms = scanner.add_square_sums(self.shared, self._slots, self._private)
             self._record_blocks(selection, terms)
 
     def _record_blocks(self, selection: Sequence[BlockSelection], terms: Floats) -> None:
