@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from dualgap import Client, LocalCluster
 from dualgap.client.datasets import imports
 from dualgap.protocol.records import BlockList
+from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.disk import FileDisk
 from dualgap.storage.pack_format import scan_pack
 from dualgap.storage.records import decode_record
@@ -103,6 +104,11 @@ def test_import_writes_its_rows_again_after_a_restore(tmp_path, monkeypatch):
         train_and_audit(client, "model")
 
 
+def erase_copies(server, digest):
+    for disk, entry in list_copies(server, digest):
+        disk.write_file(entry.file_name, entry.offset, [bytes(entry.length)])
+
+
 @pytest.mark.parametrize("lost_blob", ["segment", "block_list"])
 def test_importing_a_file_again_restores_its_partition(tmp_path, lost_blob):
     paths = write_partitions(tmp_path / "input", 3)
@@ -114,8 +120,7 @@ def test_importing_a_file_again_restores_its_partition(tmp_path, lost_blob):
                     disk, entry = list_copies(server, digest)[0]
                     block_list = decode_record(disk.read_file(*entry[:3]), BlockList)
                     digest = block_list.blocks[0].location.blob
-                for disk, entry in list_copies(server, digest):
-                    disk.write_file(entry.file_name, entry.offset, [bytes(entry.length)])
+                erase_copies(server, digest)
         wait_until(lambda: client.get_status().missing_blob_count == 2, "a scrub and a scan")
         compressed_path = tmp_path / "copy.libsvm.gz"
         compressed_path.write_bytes(gzip.compress(paths[1].read_bytes()))
@@ -131,3 +136,68 @@ def test_importing_a_file_again_restores_its_partition(tmp_path, lost_blob):
         wait_for_repair(client)
         train_and_audit(client, "model")
         assert not client.import_files("rows", paths).restored
+
+
+def test_importing_the_files_again_reproduces_a_lost_dictionary(tmp_path):
+    paths = write_partitions(tmp_path / "input", 20, 1000)
+    with open_cluster(tmp_path, 1) as (cluster, client, (server,)):
+        stored = client.import_files("rows", paths[:3]).added
+        train_and_audit(client, "model")
+        with stop_nodes(cluster, cluster.nodes):
+            erase_copies(server, stored[0].dictionary)
+        wait_until(lambda: client.get_status().missing_blob_count == 1, "a scrub and a scan")
+        assert client.import_files("rows", paths[:3]).restored == stored
+        wait_until(lambda: client.get_status().missing_blob_count == 0, "a scan")
+        assert not client.audit_version("model").mismatches
+
+
+def test_lost_dictionary_is_not_reused_and_one_file_restores_its_partition(tmp_path):
+    paths = write_partitions(tmp_path / "input", 20, 1000)
+    with open_cluster(tmp_path, 1) as (cluster, client, (server,)):
+        client.import_files("rows", paths[:17])
+        (lost,) = client.import_files("rows", paths[17]).added
+        with stop_nodes(cluster, [server]):
+            erase_copies(server, lost.dictionary)
+        wait_until(lambda: client.get_status().missing_blob_count == 1, "a scrub and a scan")
+        (added,) = client.import_files("rows", paths[18]).added
+        assert added.dictionary != lost.dictionary
+        (restored,) = client.import_files("rows", paths[17]).restored
+        assert restored.identity == lost.identity
+        wait_until(lambda: client.get_status().missing_blob_count == 0, "a scan")
+        train_and_audit(client, "model")
+
+
+def test_reused_dictionary_survives_the_deletion_of_its_partition(tmp_path, monkeypatch):
+    """The import commits after a scan has collected the other blobs of that partition."""
+    paths = write_partitions(tmp_path / "input", 19, 1000)
+    with open_cluster(tmp_path, 3, "etcd") as (cluster, client, servers):
+
+        def count_copies(digest):
+            async def find_blob(server):
+                request = FindBlobs([digest], includes_recoverable=False)
+                return await client._connection.network.call(server.address, request, 30.0)
+
+            return sum(len(client._run_coroutine(find_blob(server))) for server in servers)
+
+        first = client.import_files("rows", paths[:17]).added[0]
+        (deleted,) = client.import_files("rows", paths[17]).added
+        assert deleted.dictionary != first.dictionary
+        with (
+            hold_import_before_commit(client, paths[18:], monkeypatch),
+            Client(cluster.urls) as other,
+        ):
+            other.delete_partitions("rows", [deleted.name])
+            wait_until(lambda: not count_copies(deleted.block_list), "garbage collection")
+        assert client.get_dataset("rows").partitions[-1].dictionary == deleted.dictionary
+        wait_for_repair(client)
+        assert count_copies(deleted.dictionary) == 3
+
+        client.train_model("model", ["rows"], l2="10/n", gap=1e-2)
+        client.delete_dataset("rows")
+        (unused,) = client.import_files("other", paths[0]).added
+        client.delete_dataset("other")
+        wait_until(lambda: not count_copies(unused.dictionary), "garbage collection")
+        with stop_nodes(cluster, servers[:1]):
+            assert not client.audit_version("model").mismatches
+        client.delete_model("model")
+        wait_until(lambda: not count_copies(deleted.dictionary), "garbage collection")

@@ -246,7 +246,10 @@ class Client:
             self._run_coroutine(wait_for_row_identities(self._connection, options.datasets))
             return self._send_write(api.SubmitJob(options, attach))
         read_options = self._add_job_specification(read_options, options)
-        files = list_locations(files)
+        files, previous_partitions = list_locations(files), tuple[Partition, ...]()
+        if options.warm_start:
+            with suppress(NotFoundError):
+                previous_partitions = self.read_trained_partitions(self.get_version(options.model))
         local_files = LocalFiles(read_options)
         try:
             self._run_coroutine(local_files.describe_files(files))
@@ -258,6 +261,7 @@ class Client:
                     negative_sampling_rate,
                     read_options.max_invalid_rows,
                     attach,
+                    previous_partitions,
                 )
             )
         finally:

@@ -12,7 +12,6 @@ from dualgap.errors import DualgapError, UnavailableError
 from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.protocol.api import AnnounceBlocks
 from dualgap.protocol.records import BlockList, BlockReference, Partition
-from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.row_identity import RowIdentity
 from dualgap.rows.summary import RowSummary, merge_summaries
 from dualgap.runtime.concurrency import get_loop_time, run_blocking
@@ -48,7 +47,7 @@ class Segment(msgspec.Struct, frozen=True):
 Segments = Generator[Segment, None, None]
 
 
-async def _retry_put(blobs: BlobClient, put: Callable[[float], Awaitable[Digest]]) -> Digest:
+async def retry_put(blobs: BlobClient, put: Callable[[float], Awaitable[Digest]]) -> Digest:
     """A timeout while other puts complete is no outage: it expired in a slow link's send queue."""
 
     async def retry_with_timeout(timeout: float) -> Digest:
@@ -66,10 +65,6 @@ async def _retry_put(blobs: BlobClient, put: Callable[[float], Awaitable[Digest]
                 raise
             window.is_congested = True
     return await retry_with_timeout(CONGESTED_PUT_TIMEOUT)
-
-
-async def write_dictionary(blobs: BlobClient, dictionary: Dictionary, write_sequence: int) -> None:
-    await _retry_put(blobs, partial(blobs.put_blob, dictionary.content, write_sequence))
 
 
 def _append_summary(summaries: list[RowSummary], summary: RowSummary) -> None:
@@ -120,7 +115,7 @@ async def write_partition(
             row_identity = segment.row_identity
             put_segment = partial(put_blob, segment.content, plan.write_sequence)
             release = await blobs.import_window.acquire_bytes(copy_count * len(segment.content))
-            put = tasks.start_task(_retry_put(blobs, put_segment))
+            put = tasks.start_task(retry_put(blobs, put_segment))
             put.add_done_callback(release)
             writes.start_task(announce_blocks(put, announcement))
             while write := await writes.poll_task(0):
@@ -134,7 +129,7 @@ async def write_partition(
         interval_summaries = await run_blocking(lambda: tuple(map(merge_summaries, groups)))
         block_list = msgspec.structs.replace(block_list, interval_summaries=interval_summaries)
     row_counts = (sum(summary.row_count for summary in group) for group in groups)
-    digest = await _retry_put(blobs, partial(blobs.put_record, block_list, plan.write_sequence))
+    digest = await retry_put(blobs, partial(blobs.put_record, block_list, plan.write_sequence))
     summary = merge_summaries(summaries)
     feature_count = max(plan.source.feature_count, summary.feature_count)
     return Partition(

@@ -7,10 +7,12 @@ can reproduce a lost dictionary.
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from dualgap.client.datasets.sources import Source
 from dualgap.errors import MissingBlobError
+from dualgap.ingest.importer import retry_put
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.rows.packed.dictionary import (
     MAX_SAMPLE_ROW_COUNT,
@@ -42,35 +44,53 @@ class Sampler(NamedTuple):
     count_sample: Callable[[int], Awaitable[SampleCounts]]
 
 
-async def choose_dictionary(
-    blobs: BlobClient, stored: Sequence[Partition], sources: Sequence[Source]
-) -> Dictionary:
-    """Return the dictionary for sources, which follow stored. The caller must put it, even if it
-    is that of a stored partition, because a concurrent deletion can release that.
+class ImportDictionaries:
+    """Puts each dictionary that it returns with the import's write sequence.
+
+    That includes one of a stored partition, because a concurrent deletion can release it.
     """
-    stored = [part for part in stored if part.summary.row_count]
-    stored_count = sum(part.summary.row_count for part in stored)
-    samplers = [
-        Sampler(item.description.estimated_row_count, item.count_sample) for item in sources
-    ]
-    new_count = sum(item.row_count for item in samplers)
-    if stored and (digest := stored[-1].dictionary):
+
+    def __init__(self, blobs: BlobClient, write_sequence: int) -> None:
+        self._blobs, self._write_sequence = blobs, write_sequence
+        self._written: dict[Digest, Dictionary | None] = {"": None}
+
+    async def reuse_dictionary(self, digest: Digest) -> Dictionary | None:
+        """Return None if no server supplies it."""
+        if digest not in self._written:
+            (content,) = await self._blobs.get_available_blobs([digest], READ_TIMEOUT)
+            if content is None:
+                self._written[digest] = None
+            else:
+                await self._write_dictionary(decode_dictionary(content))
+        return self._written[digest]
+
+    async def choose_dictionary(
+        self, stored: Sequence[Partition], sources: Sequence[Source]
+    ) -> Dictionary:
+        """Return the dictionary for sources, which follow stored."""
+        stored = [part for part in stored if part.summary.row_count]
+        samplers = [Sampler(x.description.estimated_row_count, x.count_sample) for x in sources]
+        new_count = sum(item.row_count for item in samplers)
+        total_count = new_count + sum(part.summary.row_count for part in stored)
+        digest = stored[-1].dictionary if stored else ""
         used_count = sum(part.summary.row_count for part in stored if part.dictionary == digest)
-        is_reusable = used_count + new_count <= MAX_REUSED_FRACTION * (stored_count + new_count)
-        if is_reusable and (dictionary := await find_dictionary(blobs, digest)):
+        is_reusable = used_count + new_count <= MAX_REUSED_FRACTION * total_count
+        if is_reusable and (dictionary := await self.reuse_dictionary(digest)):
             return dictionary
-    row_count = compute_sample_size(stored_count + new_count)
-    samples = await sample_sources(samplers, row_count)
-    if stored and new_count < row_count:
-        with suppress(MissingBlobError):
-            samples.append(await _sample_last_blocks(blobs, stored, row_count - new_count))
-    return await run_blocking(select_dictionary, samples)
+        row_count = compute_sample_size(total_count)
+        samples = await sample_sources(samplers, row_count)
+        if stored and new_count < row_count:
+            with suppress(MissingBlobError):
+                samples.append(
+                    await _sample_last_blocks(self._blobs, stored, row_count - new_count)
+                )
+        return await self._write_dictionary(await run_blocking(select_dictionary, samples))
 
-
-async def find_dictionary(blobs: BlobClient, digest: Digest) -> Dictionary | None:
-    """Return None if no server supplies it."""
-    (content,) = await blobs.get_available_blobs([digest], READ_TIMEOUT)
-    return None if content is None else decode_dictionary(content)
+    async def _write_dictionary(self, dictionary: Dictionary) -> Dictionary:
+        put = partial(self._blobs.put_blob, dictionary.content, self._write_sequence)
+        await retry_put(self._blobs, put)
+        self._written[dictionary.digest] = dictionary
+        return dictionary
 
 
 def compute_sample_size(row_count: int) -> int:

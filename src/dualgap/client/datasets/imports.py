@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.client.datasets.dictionaries import choose_dictionary
+from dualgap.client.datasets.dictionaries import ImportDictionaries
 from dualgap.client.datasets.expired_files import (
     get_content_key,
     get_min_interval,
@@ -34,7 +34,6 @@ from dualgap.ingest.import_planning import (
     find_known_partitions,
     plan_partitions,
 )
-from dualgap.ingest.importer import write_dictionary
 from dualgap.migrations.unrecorded_columns import confirm_columns
 from dualgap.protocol.api import AddPartitions, CountResponses, GetDataset
 from dualgap.protocol.duplicates import get_rows_key, require_same_sampling_rate
@@ -57,11 +56,14 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class ImportOptions:
+    """A file among previous_partitions gets that dictionary, so that its blocks keep their duals."""
+
     negative_sampling_rate: float = 1.0
     expected_partitions: int | None = None
     max_invalid_rows: int = 0
     rules: ImportRules = field(default_factory=ImportRules)
     dry_run: bool = False
+    previous_partitions: Sequence[Partition] = ()
 
 
 async def import_sources(
@@ -127,7 +129,8 @@ class _ImportPlanner:
         self._listed_owners = set[tuple[str, str]]()
         self._written: dict[bytes, Partition] = {}
         self._dictionary: Dictionary | None = None
-        self._repair = PartitionRepair(connection.blobs, lease.write_sequence)
+        self._dictionaries = ImportDictionaries(connection.blobs, lease.write_sequence)
+        self._repair = PartitionRepair(connection.blobs, self._dictionaries)
 
     async def plan_import(
         self, min_interval: float = math.inf
@@ -272,19 +275,26 @@ class _ImportPlanner:
         sources: Sequence[Source],
         plans: Mapping[int, PartitionPlan],
     ) -> dict[int, Partition]:
-        if plans and not self._dictionary:
-            blobs, new_sources = self._connection.blobs, [sources[index] for index in plans]
-            self._dictionary = await choose_dictionary(blobs, stored, new_sources)
-            await write_dictionary(blobs, self._dictionary, self._lease.write_sequence)
+        previous = {part.identity: part.dictionary for part in self._options.previous_partitions}
+        reused = {
+            index: await self._dictionaries.reuse_dictionary(previous.get(plan.identity, ""))
+            for index, plan in plans.items()
+        }
+        if (
+            new := [sources[index] for index in plans if not reused[index]]
+        ) and not self._dictionary:
+            earlier = stored or self._options.previous_partitions
+            self._dictionary = await self._dictionaries.choose_dictionary(earlier, new)
 
         async def write_partition(index: int, plan: PartitionPlan) -> Partition:
             key = msgspec.msgpack.encode(
                 (plan.identity, plan.source.specification, plan.earlier_specification)
             )
             if key not in self._written:
-                assert self._dictionary
-                plan = replace(plan, dictionary=self._dictionary.digest)
-                self._written[key] = await sources[index].write_partition(plan, self._dictionary)
+                dictionary = reused[index] or self._dictionary
+                assert dictionary
+                plan = replace(plan, dictionary=dictionary.digest)
+                self._written[key] = await sources[index].write_partition(plan, dictionary)
             return self._written[key]
 
         writes = (write_partition(index, plan) for index, plan in plans.items())

@@ -4,10 +4,9 @@ from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from dualgap.client.datasets.dictionaries import choose_dictionary, find_dictionary
+from dualgap.client.datasets.dictionaries import ImportDictionaries
 from dualgap.client.datasets.sources import Source
 from dualgap.ingest.import_planning import PartitionPlan
-from dualgap.ingest.importer import write_dictionary
 from dualgap.protocol.duplicates import get_rows_key
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.rows.packed.dictionary import Dictionary
@@ -25,8 +24,8 @@ READ_TIMEOUT = 30.0
 class PartitionRepair:
     """Checks an intact partition once, and remembers what it has written under one lease."""
 
-    def __init__(self, blobs: BlobClient, write_sequence: int) -> None:
-        self._blobs, self._write_sequence = blobs, write_sequence
+    def __init__(self, blobs: BlobClient, dictionaries: ImportDictionaries) -> None:
+        self._blobs, self._dictionaries = blobs, dictionaries
         self._intact_block_lists = set[Digest]()
         self._written: dict[str, Partition] = {}
 
@@ -56,14 +55,13 @@ class PartitionRepair:
 
         async def restore_dictionary(digest: Digest) -> Dictionary:
             """A lost one is reproduced if this import lists all files of the one that chose it."""
+            if dictionary := await self._dictionaries.reuse_dictionary(digest):
+                return dictionary
             members = [part for part in dataset if part.dictionary == digest]
-            if not (dictionary := digest and await find_dictionary(self._blobs, digest)):
-                earlier = dataset[: dataset.index(members[0])]
-                listed = (indices.get(get_rows_key(part)) for part in members)
-                group = [sources[index] for index in listed if index is not None]
-                dictionary = await choose_dictionary(self._blobs, earlier, group)
-            await write_dictionary(self._blobs, dictionary, self._write_sequence)
-            return dictionary
+            listed = (indices.get(get_rows_key(part)) for part in members)
+            group = [sources[index] for index in listed if index is not None]
+            earlier = dataset[: dataset.index(members[0])]
+            return await self._dictionaries.choose_dictionary(earlier, group)
 
         digests = dict.fromkeys(stored_dictionaries[part.identity] for part, _ in damaged)
         dictionaries = {digest: await restore_dictionary(digest) for digest in digests}

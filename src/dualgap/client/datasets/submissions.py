@@ -18,7 +18,7 @@ from dualgap.protocol.api import (
     ListDatasets,
     SubmitJob,
 )
-from dualgap.protocol.records import Job, JobOptions
+from dualgap.protocol.records import Job, JobOptions, Partition
 from dualgap.storage.digests import compute_digest
 
 MAX_TEMPORARY_IMPORT_COUNT = 8
@@ -31,6 +31,7 @@ async def submit_with_sources(
     negative_sampling_rate: float,
     max_invalid_rows: int,
     attach: bool = False,
+    previous_partitions: Sequence[Partition] = (),
 ) -> Job:
     """Submit a job on options.datasets and on sources, through a temporary dataset.
 
@@ -50,7 +51,10 @@ async def submit_with_sources(
         dataset += f".{compute_digest(repr(limits).encode())[:8]}"
     await wait_for_row_identities(connection, options.datasets)
     import_options = ImportOptions(
-        negative_sampling_rate, options.expected_partitions, max_invalid_rows
+        negative_sampling_rate,
+        options.expected_partitions,
+        max_invalid_rows,
+        previous_partitions=previous_partitions,
     )
     request = SubmitJob(replace(options, datasets=(*options.datasets, dataset)), attach)
 
