@@ -56,7 +56,7 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class ImportOptions:
-    """A file among previous_partitions gets that dictionary, so that its blocks keep their duals."""
+    """A file among previous_partitions keeps its dictionary, and so its blocks and their duals."""
 
     negative_sampling_rate: float = 1.0
     expected_partitions: int | None = None
