@@ -199,5 +199,7 @@ def test_reused_dictionary_survives_the_deletion_of_its_partition(tmp_path, monk
         wait_until(lambda: not count_copies(unused.dictionary), "garbage collection")
         with stop_nodes(cluster, servers[:1]):
             assert not client.audit_version("model").mismatches
+        wait_until(lambda: all(node.is_live for node in client.get_status().nodes), "the restart")
         client.delete_model("model")
+        wait_for_repair(client)
         wait_until(lambda: not count_copies(deleted.dictionary), "garbage collection")

@@ -1,18 +1,20 @@
 import dataclasses
+from itertools import pairwise
 
 import numpy as np
 import pytest
 
 from dualgap.errors import FormatVersionError, InvalidInputError
+from dualgap.rows.blocks import split_into_blocks
 from dualgap.rows.normalization import normalize_rows
+from dualgap.rows.packed.arrays import copy_with_checksum
 from dualgap.rows.packed.dictionary import (
     EMPTY_DICTIONARY,
     assemble_dictionary,
     create_dictionary,
     decode_dictionary,
 )
-from dualgap.rows.packed.encoder import encode_block
-from dualgap.rows.packed.encoder_kernels import write_checksums
+from dualgap.rows.packed.encoder import encode_block, encode_blocks
 from dualgap.rows.packed.layout import read_header, read_offsets
 from dualgap.rows.packed.reader import decode_block, read_attribute
 from dualgap.rows.sparse_rows import Attribute, concatenate_rows, select_rows, slice_rows
@@ -99,6 +101,17 @@ def test_round_trip_is_exact_with_any_dictionary(dictionary, seed, row_count, ma
         assert decode_block(block, item, np.zeros(row_count, bool)).row_count == 0
 
 
+@pytest.mark.parametrize("rows_per_block", [1, 33, 64, 500])
+def test_blocks_that_are_encoded_together_equal_separate_ones(dictionary, rows_per_block):
+    varying = create_random_rows(0, 200)
+    constant = dataclasses.replace(varying, times=np.full(200, 3600), attributes=())
+    for rows in varying, constant, create_random_rows(1, 200), create_random_rows(2, 200, 0):
+        parts = list(split_into_blocks([rows], rows_per_block))
+        expected = [(encode_block(x, dictionary), x.row_count, x.nonzero_count) for x in parts]
+        assert encode_blocks(rows, dictionary, rows_per_block) == expected
+        assert describe_rows(decode_block(expected[0][0], dictionary)) == describe_rows(parts[0])
+
+
 def test_attributes_have_only_their_own_values_in_ascending_order(dictionary):
     rows = create_random_rows(0, 100)
     block = encode_block(rows, dictionary)
@@ -175,11 +188,14 @@ def test_every_changed_bit_of_a_section_is_detected(dictionary):
 def test_corrupt_content_with_valid_checksums_is_refused_or_valid(dictionary, byte):
     block = encode_block(create_random_rows(0, 40, 8), dictionary)
     header = read_header(block)
-    offsets, seed = read_offsets(block, header), np.uint64(header.seed).view(np.int64)
+    offsets = read_offsets(block, header)
     for position in range(32, len(block)):
         corrupt = np.frombuffer(block, np.uint8).copy()
         corrupt[position] = byte
-        write_checksums(corrupt, offsets, seed)
+        for section, (start, stop) in enumerate(pairwise(offsets)):
+            address, seed = corrupt.ctypes.data + start + 8, np.uint64(header.seed + section)
+            checksum = copy_with_checksum(address, address, (stop - start) // 8 - 1, seed)
+            corrupt[start : start + 8].view(np.int64)[0] = checksum
         try:
             rows = decode_block(corrupt.data, dictionary)
         except InvalidInputError:

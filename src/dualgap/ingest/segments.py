@@ -15,7 +15,7 @@ from dualgap.ingest.importer import Segment, Segments
 from dualgap.protocol.records import BlockReference
 from dualgap.rows.blocks import split_into_blocks
 from dualgap.rows.packed.dictionary import Dictionary
-from dualgap.rows.packed.encoder import encode_block
+from dualgap.rows.packed.encoder import EncodedBlock, encode_blocks
 from dualgap.rows.packed.layout import MAX_ATTRIBUTE_VALUE_COUNT
 from dualgap.rows.row_identity import (
     RowIdentity,
@@ -37,9 +37,9 @@ RUN_ROW_COUNT = 32_768
 
 @dataclass(frozen=True)
 class _EncodedRun:
-    """Each block is (content, row count, nonzero count). digests cover the run up to its end."""
+    """digests cover the run up to the end of each block."""
 
-    blocks: list[tuple[bytes, int, int]]
+    blocks: list[EncodedBlock]
     summary: RowSummary
     sketch: RowSketch
     digests: list[int]
@@ -77,10 +77,7 @@ def _encode_run(rows: Rows, plan: PartitionPlan, dictionary: Dictionary) -> _Enc
     summary = summarize_rows(rows)
     interval_summaries = _summarize_intervals(rows, summary, plan)
     starts = range(0, rows.row_count, plan.rows_per_block)
-    parts = (slice_rows(rows, start, start + plan.rows_per_block) for start in starts)
-    blocks = [
-        (encode_block(part, dictionary), part.row_count, part.nonzero_count) for part in parts
-    ]
+    blocks = encode_blocks(rows, dictionary, plan.rows_per_block)
     sketch, digests = sketch_rows(rows, plan.source.specification)
     block_digests = digests[[*starts[1:], rows.row_count]].tolist()
     return _EncodedRun(blocks, summary, sketch, block_digests, interval_summaries)

@@ -63,7 +63,7 @@ def test_warm_start_on_files_keeps_the_blocks_of_those_that_remain(
 ):
     paths, block_lists = [write_hour(tmp_path, hour) for hour in range(5)], []
     for start in range(2):
-        options = create_job_options(unique_name, l2="10/n", gap=1e-2, warm_start=True)
+        options = create_job_options(unique_name, (), l2="10/n", gap=1e-2, warm_start=True)
         job = shared_client.submit_job(options, paths[start : start + 4])
         assert shared_client.wait_for_job(job.options.job_id).state == "certified"
         partitions = shared_client.read_trained_partitions(shared_client.get_version(unique_name))

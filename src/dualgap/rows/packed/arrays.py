@@ -25,7 +25,7 @@ from dualgap.runtime.intrinsics import (
     load_word,
     store_word,
 )
-from dualgap.runtime.kernels import compile_inline_kernel
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 
 BUFFER_PADDING = 64
 _KEY_STEP = np.uint64(0x9E3779B97F4A7C15)
@@ -77,6 +77,15 @@ def find_array_end(position: int, count: int) -> int:
 
 
 @compile_inline_kernel
+def _append_bits(state: tuple[int, int, int], bits: Any, count: int) -> tuple[int, int, int]:
+    """state is the address of the incomplete last byte, its value and its bit count."""
+    target, pending, pending_count = state
+    pending, pending_count = pending | bits << pending_count, pending_count + count
+    store_word(target, pending)
+    return target + (pending_count >> 3), pending >> (pending_count & 56), pending_count & 7
+
+
+@compile_kernel(_nrt=False)
 def pack_array(position: int, source: int, count: int) -> int:
     """Pack count uint32 values below 2**31, and return the position after them."""
     values, union = create_pointer(source, np.uint32), np.uint32(0)
@@ -84,13 +93,21 @@ def pack_array(position: int, source: int, count: int) -> int:
         union = np.uint32(union | values[index])
     width = 64 - count_leading_zeros(union)
     store_word(position, width)
-    target, pending, bit_count = position + 1, 0, 0
-    for index in range(count if width else 0):
-        pending |= values[index] << bit_count
-        store_word(target, pending)
-        bit_count += width
-        target, pending = target + (bit_count >> 3), pending >> (bit_count & 56)
-        bit_count &= 7
+    state, start = (position + 1, 0, 0), 0
+    # Each append depends on the last, so values are first combined to at most 56 bits.
+    if 0 < width <= 14:
+        start = count & -4
+        for index in range(0, start, 4):
+            low = values[index] | np.int64(values[index + 1]) << width
+            high = values[index + 2] | np.int64(values[index + 3]) << width
+            state = _append_bits(state, low | high << 2 * width, 4 * width)
+    elif 0 < width <= 28:
+        start = count & -2
+        for index in range(0, start, 2):
+            pair = values[index] | np.int64(values[index + 1]) << width
+            state = _append_bits(state, pair, 2 * width)
+    for index in range(start, count if width else 0):
+        state = _append_bits(state, np.int64(values[index]), width)
     return position + 1 + (count * width + 7 >> 3)
 
 

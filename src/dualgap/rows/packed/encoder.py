@@ -1,8 +1,7 @@
 """Encodes rows as a block. Equal rows and an equal dictionary give equal bytes."""
 
-import functools
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -11,8 +10,14 @@ from numpy.typing import NDArray
 from dualgap.errors import InvalidInputError
 from dualgap.rows.packed import layout
 from dualgap.rows.packed.dictionary import Dictionary
-from dualgap.rows.sparse_rows import Rows
+from dualgap.rows.sparse_rows import Rows, slice_rows
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
+
+
+class EncodedBlock(NamedTuple):
+    content: memoryview
+    row_count: int
+    nonzero_count: int
 
 
 @delay_forks_during_first_call
@@ -24,41 +29,52 @@ def _import_kernels() -> ModuleType:
 
 def encode_block(rows: Rows, dictionary: Dictionary) -> bytes:
     """rows has at least one row, and is within the limits of a block."""
+    (block,) = encode_blocks(rows, dictionary, rows.row_count)
+    return bytes(block.content)
+
+
+def encode_blocks(rows: Rows, dictionary: Dictionary, rows_per_block: int) -> list[EncodedBlock]:
+    """Like encode_block for each rows_per_block rows, at a tenth of its cost for each block."""
     assert 1 <= rows.row_count <= layout.MAX_BLOCK_ROW_COUNT
     assert rows.nonzero_count <= layout.MAX_BLOCK_NONZERO_COUNT
-    kernels, attributes = _import_kernels(), _encode_attributes(rows)
+    kernels, column_count = _import_kernels(), len(dictionary.columns)
     base_margins = np.zeros(rows.row_count) if rows.base_margins is None else rows.base_margins
     fields = np.stack([rows.labels, *rows.extra_labels, rows.weights, base_margins])
-    label_count, column_count = len(fields) - 2, len(dictionary.columns)
-    assert label_count <= layout.MAX_LABEL_COUNT and len(attributes) <= layout.MAX_ATTRIBUTE_COUNT
-    bounds = np.append(np.arange(0, rows.row_count, layout.TILE_ROW_COUNT), rows.row_count)
-    capacity = int(np.diff(rows.binary_offsets[bounds] + rows.valued_offsets[bounds]).max())
-    tile_count = len(bounds) - 1
+    words, ranges = _encode_attributes(rows, rows_per_block)
+    block_count, attribute_count, _ = ranges.shape
+    assert len(fields) - 2 <= layout.MAX_LABEL_COUNT
+    assert attribute_count <= layout.MAX_ATTRIBUTE_COUNT
 
-    offsets = np.empty(tile_count + len(attributes) + 1, np.int64)
-    offsets[0] = layout.compute_sections_start(len(offsets) - 1)
-    # An upper bound, of which only the written pages occupy memory.
+    # Both sizes are upper bounds. Only the written pages occupy memory.
+    offsets = rows.binary_offsets + rows.valued_offsets
+    capacity = min(offsets[-1], layout.TILE_ROW_COUNT * np.diff(offsets).max())
     row_size = 24 + 11 * len(fields) + 3 * column_count
-    tiles_size = 4 * rows.nonzero_count + 10 * len(rows.values) + (rows.row_count + 32) * row_size
-    output = np.empty(offsets[0] + tiles_size + sum(map(len, attributes)), np.uint8)
+    size = 4 * rows.nonzero_count + 10 * len(rows.values) + 8 * np.diff(ranges).sum()
+    output = np.empty(size + (rows.row_count + 8 * block_count + 2) * row_size, np.uint8)
     binary = rows.binary_offsets, rows.binary_indices.view(np.uint32)
     valued = rows.valued_offsets, rows.valued_indices.view(np.uint32), rows.values
-    entries = (*map(_view_read_only, binary), *map(_view_read_only, valued))
-    lookups = _create_lookups(dictionary)
-    kernels.encode_tiles(entries, fields, lookups, column_count, capacity, output, offsets)
-    for section, content in enumerate(attributes, tile_count):
-        offsets[section + 1] = offsets[section] + len(content)
-        output[offsets[section] : offsets[section + 1]] = np.frombuffer(content, np.uint8)
-
-    seed = xxhash.xxh3_64_intdigest(output[offsets[0] : offsets[-1]].data)
-    kernels.write_checksums(output, offsets, np.uint64(seed).view(np.int64))
-    counts = offsets[-1], rows.row_count, rows.nonzero_count, rows.find_max_index() + 1, capacity
-    header = layout.HEADER.pack(
-        *(layout.SIGNATURE, layout.FORMAT_VERSION, bytes.fromhex(dictionary.digest), seed),
-        *(*counts, label_count, len(attributes), rows.times is not None),
+    headers = np.empty((block_count, 6), np.int64)
+    kernels.encode_sections(
+        (*map(_view_read_only, binary), *map(_view_read_only, valued)),
+        fields,
+        (words, ranges),
+        rows_per_block,
+        kernels.create_tables(dictionary),
+        kernels.create_tile(capacity, column_count),
+        output,
+        headers,
     )
-    header = _pad_to_words(header + offsets.astype("<u4").tobytes())
-    return b"".join([header, output[offsets[0] : offsets[-1]].data])
+
+    prefix = layout.SIGNATURE, layout.FORMAT_VERSION, bytes.fromhex(dictionary.digest)
+    suffix = len(fields) - 2, attribute_count, rows.times is not None
+    blocks, remainder = [], output.data
+    for sections_start, *counts in headers.tolist():
+        content, remainder = remainder[: counts[0]], remainder[counts[0] :]
+        seed = xxhash.xxh3_64_intdigest(content[sections_start:])
+        layout.HEADER.pack_into(content, 0, *prefix, seed, *counts, *suffix)
+        blocks.append(EncodedBlock(content, *counts[1:3]))
+    kernels.write_checksums(output, headers)
+    return blocks
 
 
 def _view_read_only(array: Any) -> Any:
@@ -68,23 +84,24 @@ def _view_read_only(array: Any) -> Any:
     return view
 
 
-def _pad_to_words(content: bytes) -> bytes:
-    return content + bytes(-len(content) % 8)
+def _encode_attributes(rows: Rows, rows_per_block: int) -> tuple[Any, NDArray[np.int64]]:
+    """Return the words of all sections, and by block and attribute a start and a stop in them."""
+    starts = range(0, rows.row_count, rows_per_block)
+    columns: list[NDArray[Any]] = [] if rows.times is None else [rows.times]
+    columns += (attribute.indices for attribute in rows.attributes)
+    if all(column.min() == column.max() for column in columns):
+        # Such sections do not depend on the row count, so all blocks share them.
+        parts = [slice_rows(rows, 0, 1)]
+    else:
+        parts = [slice_rows(rows, start, start + rows_per_block) for start in starts]
+    sections = [section for part in parts for section in _encode_block_attributes(part)]
+    bounds = np.cumsum([0, *map(len, sections)]) // 8
+    ranges = np.empty((len(starts), len(columns), 2), np.int64)
+    ranges[:] = np.stack([bounds[:-1], bounds[1:]], 1).reshape(len(parts), len(columns), 2)
+    return np.frombuffer(b"".join(sections), np.int64), ranges
 
 
-@functools.lru_cache(maxsize=4)
-def _create_lookups(dictionary: Dictionary) -> tuple[Any, ...]:
-    kernels, lookups = _import_kernels(), []
-    features = np.concatenate([np.zeros(1, np.uint32), dictionary.columns, dictionary.features])
-    numbers = dictionary.number_table[: layout.FIRST_NUMBER_CODE + len(dictionary.numbers)]
-    for keys in features, numbers.view(np.uint64):
-        assert len(keys) <= 2**16
-        lookups.append(kernels.Lookup(keys, np.zeros(4 << (len(keys) - 1).bit_length(), np.uint16)))
-        kernels.fill_slots(lookups[-1])
-    return tuple(lookups)
-
-
-def _encode_attributes(rows: Rows) -> list[bytes]:
+def _encode_block_attributes(rows: Rows) -> list[bytes]:
     """Return the sections of the time and of the attributes, with checksums of 0."""
     sections = []
     if rows.times is not None:
@@ -111,4 +128,5 @@ def _encode_attribute(values: list[bytes], indices: NDArray[Any]) -> bytes:
     packed_size = _import_kernels().pack_indices(indices.astype(np.uint32), packed)
     table = b"".join(bytes([len(value)]) + value for value in values)
     header = bytes(8) + len(values).to_bytes(4, "little")
-    return _pad_to_words(header + table + packed[:packed_size].tobytes())
+    section = header + table + packed[:packed_size].tobytes()
+    return section + bytes(-len(section) % 8)

@@ -1,33 +1,52 @@
-"""Kernels that encode the tiles of a block."""
+"""Kernels that encode blocks, and the hash tables with which they find codes."""
 
+import functools
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.rows.packed.arrays import copy_with_checksum, pack_array
+from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.packed.layout import (
     DOUBLE_LITERAL,
+    FIRST_NUMBER_CODE,
+    HEADER_SIZE,
     LIST_COUNT,
     LITERAL_FLAG,
     MISSING_NUMBER,
+    SEED_OFFSET,
     SINGLE_LITERAL,
     TIER_BASES,
     TILE_ROW_COUNT,
     UNCODED,
     VALUED,
+    compute_sections_start,
 )
 from dualgap.runtime.intrinsics import (
     cast_to_bits,
     count_leading_zeros,
     create_pointer,
     get_array_address,
+    load_word,
     store_word,
 )
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 
+Integers = NDArray[np.int64]
+
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-_TIER_1, _TIER_2, _TIER_3 = TIER_BASES[1:]
+# A tagged code has the item of a list in its low bits. The tag is that list, or _COLUMN.
+_TAG_SHIFT, _ITEM_MASK, _COLUMN = 16, 2**16 - 1, VALUED
+_UNCODED_CODE = UNCODED << _TAG_SHIFT
+_TIER_BASES = np.array([*TIER_BASES, 0])
+# A feature's hash is a permutation of its 30 bits, times 4. The high bits select a slot, which
+# holds the other 12, a tagged code, and _OVERFLOW if less frequent features have the same slot.
+_FEATURE_MULTIPLIER, _SLOT_BITS = np.uint32(4 * 0x278DDE6D), 18
+_SLOT_SHIFT, _OVERFLOW, _SLOT_VALUE_MASK = 32 - _SLOT_BITS, 2**19, 2**20 - 1
+_COUNTER_BITS, _COUNTER_MASK = 10, 2**10 - 1
+
+_compute_sections_start = compile_inline_kernel(compute_sections_start)
 
 
 class Lookup(NamedTuple):
@@ -37,10 +56,54 @@ class Lookup(NamedTuple):
     slots: NDArray[np.uint16]
 
 
+class Tables(NamedTuple):
+    """overflow has the features that lost their slot, and numbers the bits of each number code."""
+
+    feature_slots: NDArray[np.uint32]
+    overflow: Lookup
+    overflow_codes: NDArray[np.uint32]
+    numbers: Lookup
+
+
+class _Tile(NamedTuple):
+    """counts has the length of each list in each row, and totals in all. codes is scratch space."""
+
+    lists: NDArray[np.uint32]
+    counts: NDArray[np.uint32]
+    totals: NDArray[Any]
+    codes: NDArray[np.uint32]
+    values: NDArray[np.float64]
+    columns: NDArray[np.float64]
+
+
+@functools.lru_cache(maxsize=4)
+def create_tables(dictionary: Dictionary) -> Tables:
+    features = np.concatenate([dictionary.columns, dictionary.features])
+    assert len(features) <= _ITEM_MASK
+    codes = np.arange(len(dictionary.features))
+    tiers = np.searchsorted(TIER_BASES, codes, "right") - 1
+    column_codes = _COLUMN << _TAG_SHIFT | np.arange(len(dictionary.columns))
+    codes = np.r_[column_codes, tiers << _TAG_SHIFT | codes - _TIER_BASES[tiers]].astype(np.uint32)
+    hashes = features * _FEATURE_MULTIPLIER
+    indices, owners, counts = np.unique(hashes >> _SLOT_SHIFT, True, return_counts=True)
+    slots = np.full(2**_SLOT_BITS, _UNCODED_CODE, np.uint32)
+    slots[indices] = hashes[owners] << _SLOT_BITS | _OVERFLOW * (counts > 1) | codes[owners]
+    overflow = _create_lookup(np.r_[np.uint32(0), np.delete(features, owners)])
+    overflow_codes = np.r_[np.uint32(_UNCODED_CODE), np.delete(codes, owners)]
+    numbers = dictionary.number_table[: FIRST_NUMBER_CODE + len(dictionary.numbers)]
+    return Tables(slots, overflow, overflow_codes, _create_lookup(numbers.view(np.uint64)))
+
+
+def _create_lookup(keys: NDArray[Any]) -> Lookup:
+    lookup = Lookup(keys.astype(np.uint64), np.zeros(8 << (len(keys) - 1).bit_length(), np.uint16))
+    _fill_slots(lookup)
+    return lookup
+
+
 @compile_inline_kernel
 def _find_slot(lookup: Lookup, key: Any) -> Any:
-    keys, slots = lookup
-    slot = np.uint64(key) * _MULTIPLIER >> np.uint64(count_leading_zeros(len(slots)) + 1)
+    (keys, slots), key = lookup, np.uint64(key)
+    slot = key * _MULTIPLIER >> np.uint64(count_leading_zeros(len(slots)) + 1)
     while (keys[slots[slot]] != key) & (slots[slot] != 0):
         slot = (slot + np.uint64(1)) & np.uint64(len(slots) - 1)
     return slot
@@ -53,7 +116,7 @@ def _find_index(lookup: Lookup, key: Any) -> Any:
 
 
 @compile_kernel()
-def fill_slots(lookup: Lookup) -> None:
+def _fill_slots(lookup: Lookup) -> None:
     for index in range(1, len(lookup.keys)):
         lookup.slots[_find_slot(lookup, lookup.keys[index])] = index
 
@@ -83,81 +146,163 @@ def _pack_numbers(position: int, lookup: Lookup, source: int, count: int, codes:
     return end
 
 
-@compile_kernel()
-def encode_tiles(
+@compile_kernel(_nrt=False)
+def _find_codes(tables: Tables, features: NDArray[np.uint32], codes: NDArray[np.uint32]) -> Any:
+    """Store the tagged code of each feature, and return the largest feature plus 1, or 0."""
+    slots, feature_count = tables.feature_slots, np.uint32(0)
+    # This loop has no branch, so its cache misses overlap.
+    for index in range(len(features)):
+        hashed = np.uint32(features[index] * _FEATURE_MULTIPLIER)
+        slot = slots[np.uint32(hashed >> _SLOT_SHIFT)]
+        is_match = np.uint32(slot ^ np.uint32(hashed << _SLOT_BITS)) <= _SLOT_VALUE_MASK
+        codes[index] = slot & (_OVERFLOW - 1) if is_match else slot & _OVERFLOW | _UNCODED_CODE
+        feature_count = max(feature_count, np.uint32(features[index] + 1))
+    for index in range(len(features)):
+        if codes[index] >= _OVERFLOW:
+            codes[index] = tables.overflow_codes[_find_index(tables.overflow, features[index])]
+    return np.int64(feature_count)
+
+
+@compile_kernel(_nrt=False)
+def _list_binary(tables: Tables, offsets: Integers, indices: Any, tile: _Tile) -> Any:
+    """offsets are those of the tile's rows. Return the result of _find_codes."""
+    features, codes, totals = indices[offsets[0] : offsets[-1]], tile.codes, tile.totals
+    feature_count = _find_codes(tables, features, codes)
+    items = create_pointer(get_array_address(tile.lists), np.uint32)
+    for kind in range(LIST_COUNT):
+        totals[kind] = kind * tile.lists.shape[1]
+    for row in range(len(offsets) - 1):
+        for kind in range(LIST_COUNT):
+            tile.counts[kind, row] = 0
+        stop, first_column = offsets[row + 1] - offsets[0], totals[_COLUMN]
+        for start in range(offsets[row] - offsets[0], stop, _COUNTER_MASK):
+            # One register holds the counts of all lists. In memory, they would stall each entry.
+            counters: Any = 0
+            for entry in range(np.uint64(start), np.uint64(min(stop, start + _COUNTER_MASK))):
+                code, feature = codes[entry], features[entry]
+                tag = np.uint64(code >> _TAG_SHIFT)
+                shift = _COUNTER_BITS * np.int64(tag)
+                item = code & _ITEM_MASK | feature * (tag == UNCODED)
+                items[totals[tag] + (counters >> shift & _COUNTER_MASK)] = item
+                counters += 1 << shift
+            for kind in range(LIST_COUNT):
+                count = counters >> _COUNTER_BITS * kind & _COUNTER_MASK
+                totals[kind] += count
+                tile.counts[kind, row] += count
+        for entry in range(first_column, totals[_COLUMN]):
+            tile.columns[items[entry], row] = 1.0
+    for kind in range(LIST_COUNT):
+        totals[kind] -= kind * tile.lists.shape[1]
+    return feature_count
+
+
+@compile_kernel(_nrt=False)
+def _list_valued(tables: Tables, offsets: Integers, indices: Any, values: Any, tile: _Tile) -> Any:
+    """Like _list_binary, and after it, because that overwrites the list VALUED."""
+    features, values = indices[offsets[0] : offsets[-1]], values[offsets[0] : offsets[-1]]
+    feature_count, count = _find_codes(tables, features, tile.codes), 0
+    for row in range(len(offsets) - 1):
+        row_start, start, stop = count, offsets[row] - offsets[0], offsets[row + 1] - offsets[0]
+        for entry in range(np.uint64(start), np.uint64(stop)):
+            tag, item = tile.codes[entry] >> _TAG_SHIFT, np.uint64(tile.codes[entry] & _ITEM_MASK)
+            if tag == _COLUMN:
+                tile.columns[item, row] = values[entry]
+            else:
+                code: Any = np.int64(item) + _TIER_BASES[tag]
+                tile.lists[VALUED, count] = 2 * features[entry] + 1 if tag == UNCODED else 2 * code
+                tile.values[count] = values[entry]
+                count += 1
+        tile.counts[VALUED, row] = count - row_start
+    tile.totals[VALUED] = count
+    return feature_count
+
+
+@compile_kernel(_nrt=False)
+def _pack_tile(
+    position: int, numbers: Lookup, tile: _Tile, fields: Any, start: int, size: int
+) -> Any:
+    """Write a section with a checksum of 0. Return its end, which is aligned like position."""
+    store_word(position, 0)
+    end = position + 8
+    for kind in range(LIST_COUNT):
+        end = pack_array(end, get_array_address(tile.counts[kind]), size)
+        end = pack_array(end, get_array_address(tile.lists[kind]), tile.totals[kind])
+    end = _pack_numbers(
+        end, numbers, get_array_address(tile.values), tile.totals[VALUED], tile.codes
+    )
+    for field in range(len(fields)):
+        end = _pack_numbers(
+            end, numbers, get_array_address(fields[field]) + 8 * start, size, tile.codes
+        )
+    for column in range(len(tile.columns)):
+        end = _pack_numbers(end, numbers, get_array_address(tile.columns[column]), size, tile.codes)
+        for row in range(TILE_ROW_COUNT):
+            tile.columns[column, row] = 0.0
+    store_word(end, 0)
+    return end + (position - end & 7)
+
+
+def create_tile(capacity: int, column_count: int) -> _Tile:
+    """capacity is at least the nonzero count of any tile."""
+    return _Tile(
+        np.empty((LIST_COUNT, capacity + 1), np.uint32),
+        np.empty((LIST_COUNT, TILE_ROW_COUNT), np.uint32),
+        np.empty(LIST_COUNT, np.int64),
+        np.empty(capacity + TILE_ROW_COUNT, np.uint32),
+        np.empty(capacity),
+        np.zeros((column_count, TILE_ROW_COUNT)),
+    )
+
+
+@compile_kernel(_nrt=False)
+def encode_sections(
     entries: tuple[Any, ...],
     fields: NDArray[np.float64],
-    lookups: tuple[Lookup, Lookup],
-    column_count: int,
-    capacity: int,
+    attributes: tuple[NDArray[np.int64], Integers],
+    rows_per_block: int,
+    tables: Tables,
+    tile: _Tile,
     output: NDArray[np.uint8],
-    offsets: NDArray[np.int64],
+    headers: Integers,
 ) -> None:
-    """Write the tiles from output[offsets[0]] on, with checksums of 0, and their ends to offsets.
+    """Write consecutive blocks, without their headers and with checksums of 0.
 
     entries are the first five arrays of Rows. fields has the labels, the weights and the offsets.
-    The keys of the first lookup are an unused one, the columns and the features of the codes.
-    capacity is the largest nonzero count of a tile.
+    attributes has the words of their sections, and for each block the range of each section.
+    Each row of headers receives the offset of the first section, and the fields of BlockHeader from
+    byte_count to max_tile_nonzero_count.
     """
     binary_offsets, binary, valued_offsets, valued, values = entries
-    features, numbers = lookups
-    row_count = fields.shape[1]
-    lists = np.empty((LIST_COUNT, capacity + 1), np.uint32)
-    counts = np.empty((LIST_COUNT, TILE_ROW_COUNT), np.uint32)
-    totals, found = np.empty(LIST_COUNT, np.uint64), np.empty(capacity + TILE_ROW_COUNT, np.uint32)
-    columns, list_values = np.empty((column_count, TILE_ROW_COUNT)), np.empty(capacity)
-    position, one = get_array_address(output) + offsets[0], np.uint64(1)
-    for start in range(0, row_count, TILE_ROW_COUNT):
-        size, first = min(TILE_ROW_COUNT, row_count - start), np.uint64(binary_offsets[start])
-        totals[:], columns[:] = 0, 0.0
-        # In a loop of their own, the cache misses of the lookups overlap.
-        for entry in range(first, np.uint64(binary_offsets[start + size])):
-            found[entry - first] = _find_index(features, binary[entry])
-        for row in range(size):
-            for kind in range(LIST_COUNT):
-                counts[kind, row] = totals[kind]
-            bounds = binary_offsets[start + row], binary_offsets[start + row + 1]
-            for entry in range(np.uint64(bounds[0]), np.uint64(bounds[1])):
-                index: Any = np.int64(found[entry - first])
-                if np.uint64(index - 1) < np.uint64(column_count):
-                    columns[np.uint64(index - 1), row] = 1.0
-                    continue
-                # Arithmetic replaces the branches, which would be unpredictable.
-                code = index - 1 - column_count
-                above = code >= _TIER_1, code >= _TIER_2, code >= _TIER_3
-                tier = np.uint64(np.int64(above[0]) + above[1] + above[2] + UNCODED * (index == 0))
-                code -= _TIER_1 * above[0] + (_TIER_2 - _TIER_1) * above[1]
-                code -= (_TIER_3 - _TIER_2) * above[2]
-                lists[tier, totals[tier]] = code + (binary[entry] - code) * (index == 0)
-                totals[tier] += one
-            bounds = valued_offsets[start + row], valued_offsets[start + row + 1]
-            for entry in range(np.uint64(bounds[0]), np.uint64(bounds[1])):
-                index = _find_index(features, valued[entry])
-                if np.uint64(index - 1) < np.uint64(column_count):
-                    columns[np.uint64(index - 1), row] = values[entry]
-                else:
-                    item = 2 * (index - 1 - column_count) if index else 2 * valued[entry] + 1
-                    lists[VALUED, totals[VALUED]] = item
-                    list_values[totals[VALUED]] = values[entry]
-                    totals[VALUED] += one
-            for kind in range(LIST_COUNT):
-                counts[kind, row] = totals[kind] - counts[kind, row]
-        store_word(position, 0)
-        position += 8
-        for kind in range(LIST_COUNT):
-            count: Any = np.int64(totals[kind])
-            position = pack_array(position, get_array_address(counts[kind]), size)
-            position = pack_array(position, get_array_address(lists[kind]), count)
-        position = _pack_numbers(position, numbers, get_array_address(list_values), count, found)
-        for field in range(len(fields)):
-            source = get_array_address(fields[field]) + 8 * start
-            position = _pack_numbers(position, numbers, source, size, found)
-        for column in range(column_count):
-            source = get_array_address(columns[column])
-            position = _pack_numbers(position, numbers, source, size, found)
-        store_word(position, 0)
-        position += get_array_address(output) - position & 7
-        offsets[start // TILE_ROW_COUNT + 1] = position - get_array_address(output)
+    (words, ranges), address = attributes, get_array_address(output)
+    for block in range(len(headers)):
+        first = block * rows_per_block
+        stop = min(first + rows_per_block, fields.shape[1])
+        section_count = (stop - first - 1) // TILE_ROW_COUNT + 1 + ranges.shape[1]
+        offsets, section = create_pointer(address + HEADER_SIZE, np.uint32), 0
+        position = address + _compute_sections_start(section_count)
+        store_word(position - 8, 0)
+        nonzero_count = max_count = feature_count = 0
+        for start in range(first, stop, TILE_ROW_COUNT):
+            size = min(TILE_ROW_COUNT, stop - start)
+            bounds = binary_offsets[start : start + size + 1]
+            count = bounds[-1] - bounds[0]
+            feature_count = max(feature_count, _list_binary(tables, bounds, binary, tile))
+            bounds = valued_offsets[start : start + size + 1]
+            count += bounds[-1] - bounds[0]
+            feature_count = max(feature_count, _list_valued(tables, bounds, valued, values, tile))
+            nonzero_count, max_count = nonzero_count + count, max(max_count, count)
+            offsets[section], section = position - address, section + 1
+            position = _pack_tile(position, tables.numbers, tile, fields, start, size)
+        for attribute in range(ranges.shape[1]):
+            offsets[section], section = position - address, section + 1
+            for word in range(ranges[block, attribute, 0], ranges[block, attribute, 1]):
+                store_word(position, words[word])
+                position += 8
+        offsets[section] = position - address
+        counts = position - address, stop - first, nonzero_count, feature_count, max_count
+        headers[block, 0], address = offsets[0], position
+        for index in range(len(counts)):
+            headers[block, 1 + index] = counts[index]
 
 
 @compile_kernel()
@@ -167,9 +312,17 @@ def pack_indices(indices: NDArray[np.uint32], output: NDArray[np.uint8]) -> int:
     return pack_array(start, get_array_address(indices), len(indices)) - start
 
 
-@compile_kernel()
-def write_checksums(output: NDArray[np.uint8], offsets: NDArray[np.int64], seed: int) -> None:
-    for section in range(len(offsets) - 1):
-        content = get_array_address(output) + offsets[section] + 8
-        word_count = (offsets[section + 1] - offsets[section]) // 8 - 1
-        store_word(content - 8, copy_with_checksum(content, content, word_count, seed + section))
+@compile_kernel(_nrt=False)
+def write_checksums(output: NDArray[np.uint8], headers: Integers) -> None:
+    """output has the blocks of encode_sections, and their headers."""
+    address = get_array_address(output)
+    for block in range(len(headers)):
+        offsets, section = create_pointer(address + HEADER_SIZE, np.uint32), 0
+        while offsets[section] < headers[block, 1]:
+            content, seed = address + offsets[section] + 8, load_word(address + SEED_OFFSET)
+            word_count = (np.int64(offsets[section + 1]) - offsets[section]) // 8 - 1
+            store_word(
+                content - 8, copy_with_checksum(content, content, word_count, seed + section)
+            )
+            section += 1
+        address += headers[block, 1]

@@ -12,7 +12,7 @@ from dualgap.schema.limits import MAX_FEATURE_COUNT
 SIGNATURE = b"DGBK"
 FORMAT_VERSION = 4
 HEADER = struct.Struct("<4sI16sQ8I")  # The signature, the version and BlockHeader.
-HEADER_SIZE = HEADER.size
+HEADER_SIZE, SEED_OFFSET = HEADER.size, 24
 
 MAX_BLOCK_ROW_COUNT = 2**20
 MAX_BLOCK_NONZERO_COUNT = 8_000_000
