@@ -130,7 +130,7 @@ def test_rows_have_the_selected_label_and_the_factors_of_their_intervals():
     random = np.random.default_rng(0)
     times, labels = 3600 * random.integers(-2, 5, 100), random.normal(size=(2, 100))
     rows = dataclasses.replace(generate_rows(0, 100), times=times, extra_labels=tuple(labels))
-    packed, decay = pack_rows(rows), Decay(0, 7200.0, 0, 3 * 3600)
+    packed, decay = pack_rows(rows), Decay(0, 7200, 3 * 3600)
     blocks = [packed, PackedBlock(packed.content, packed.dictionary, label_index=2)]
     selection = [BlockSelection(0), BlockSelection(0, (3.0, 1.0), decay=decay)]
     table = create_table(blocks, selection, Targets((0,)))

@@ -328,7 +328,8 @@ def _sum_row(
             slope += cast_to_single(record.slope << 16)
             change += record_gain * np.float64(record.change)
             gain += record_gain
-        sums = margin, change * settings.rows.dual_unit + common * slope, np.float64(gain)
+        change = change * settings.rows.dual_unit + common * np.float64(slope)
+        sums = margin, change, np.float64(gain)
     if settings.has_thresholds:
         for entry in _list_entries(chunk, PRIVATE_ENDS, row):
             sums = _add_entry(sums, state.private[chunk.private[entry]], settings, 1.0, private)

@@ -57,6 +57,7 @@ from dualgap.solver.local.chunks import (
 
 _ALL_ROWS = 2**TILE_ROW_COUNT - 1
 _MAX_PREFETCH_BYTE_COUNT = 8192
+_to_int64: Any = np.int64
 
 
 @compile_kernel(_nrt=False)
@@ -73,7 +74,7 @@ def decode_chunk(table: BlockTable, visits: Visits, start: int, chunk: Chunk) ->
         if max(end, ends[VALUED_ENDS, row_count]) > max_end:
             break
         _prefetch_tiles(table, visits, start)
-        mask = np.int64(visits.masks[start]) if len(visits.masks) else _ALL_ROWS
+        mask = _to_int64(visits.masks[start]) if len(visits.masks) else _ALL_ROWS
         row_count = _decode_tile(table, visits.tiles[start], mask, chunk, row_count)
         if row_count < 0:
             chunk.status[ROW_COUNT] = 0
@@ -115,7 +116,7 @@ def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: i
     word_count, position = (stop - start >> 3) - 1, get_array_address(content)
     if not (0 < word_count <= len(content) // 2 and stop <= block.byte_count):
         return -1
-    source, seed = block.address + start, np.int64(block.seed) + index
+    source, seed = block.address + start, _to_int64(block.seed) + index
     if copy_with_checksum(position, source + 8, word_count, seed) != load_word(source):
         return -1
     end, first_row = position + 8 * word_count, TILE_ROW_COUNT * index
@@ -177,13 +178,13 @@ def _unpack_lists(
         elif kind == VALUED:
             targets = create_pointer(table_address, np.uint32)
             for entry in range(count):
-                key = np.int64(items[entry])
+                key = _to_int64(items[entry])
                 target = targets[min(key >> 1, block.target_count - 1)]
-                items[entry] = SHARED + (key >> 1) if key & 1 else np.int64(target)
+                items[entry] = SHARED + (key >> 1) if key & 1 else _to_int64(target)
                 if block.has_uncoded_dense and key & 1:
                     items[entry] = _find_target(table, key >> 1)
     starts = tier_1, tier_2, tier_3, uncoded, valued, count
-    return position, starts, union >= SHARED or block.has_uncoded_dense != 0
+    return position, starts, bool(union >= SHARED) or block.has_uncoded_dense != 0
 
 
 @compile_inline_subroutine
@@ -288,10 +289,10 @@ def _move_exceptions(table: BlockTable, chunk: Chunk, row: int, firsts: Any, end
     private_end, shared_end, _ = ends
     ends = firsts
     for entry in range(firsts[SHARED_ENDS], shared_end):
-        target = _find_target(table, np.int64(chunk.shared[np.uint64(entry)]))
+        target = _find_target(table, _to_int64(chunk.shared[np.uint64(entry)]))
         ends = _add_entry(chunk, row, ends, target, 1.0)
     for entry in range(firsts[PRIVATE_ENDS], private_end):
-        ends = _add_entry(chunk, row, ends, np.int64(chunk.private[np.uint64(entry)]), 1.0)
+        ends = _add_entry(chunk, row, ends, _to_int64(chunk.private[np.uint64(entry)]), 1.0)
     return ends
 
 
@@ -313,17 +314,17 @@ def _merge_lists(
     uncoded, valued_start, valued_count = tier_0 + 4 * starts[3], starts[4], starts[5]
     private, shared = get_array_address(chunk.private), get_array_address(chunk.shared)
     firsts = (
-        np.int64(chunk.ends[PRIVATE_ENDS, np.uint64(first)]),
-        np.int64(chunk.ends[SHARED_ENDS, np.uint64(first)]),
-        np.int64(chunk.ends[VALUED_ENDS, np.uint64(first)]),
+        _to_int64(chunk.ends[PRIVATE_ENDS, np.uint64(first)]),
+        _to_int64(chunk.ends[SHARED_ENDS, np.uint64(first)]),
+        _to_int64(chunk.ends[VALUED_ENDS, np.uint64(first)]),
     )
     for index in range(size):
         address = private + 4 * firsts[PRIVATE_ENDS]
-        address, tier_3 = _append_items(address, tier_3, np.int64(counts[3, index]))
-        address, tier_2 = _append_items(address, tier_2, np.int64(counts[2, index]))
-        address, tier_1 = _append_items(address, tier_1, np.int64(counts[1, index]))
-        address, tier_0 = _append_items(address, tier_0, np.int64(counts[0, index]))
-        count = np.int64(counts[UNCODED, index])
+        address, tier_3 = _append_items(address, tier_3, _to_int64(counts[3, index]))
+        address, tier_2 = _append_items(address, tier_2, _to_int64(counts[2, index]))
+        address, tier_1 = _append_items(address, tier_1, _to_int64(counts[1, index]))
+        address, tier_0 = _append_items(address, tier_0, _to_int64(counts[0, index]))
+        count = _to_int64(counts[UNCODED, index])
         _, uncoded = _append_items(shared + 4 * firsts[SHARED_ENDS], uncoded, count)
         ends = address - private >> 2, firsts[SHARED_ENDS] + count, firsts[VALUED_ENDS]
         valued_first, valued_entry = valued_entry, valued_entry + counts[VALUED, index]
@@ -336,13 +337,13 @@ def _merge_lists(
         if has_exceptions:
             ends = _move_exceptions(table, chunk, row, firsts, ends)
         for entry in range(valued_first, valued_entry):
-            target = np.int64(items[np.uint64(valued_start + entry)])
+            target = _to_int64(items[np.uint64(valued_start + entry)])
             ends = _add_entry(chunk, row, ends, target, numbers[np.uint64(entry)])
         for column in range(column_count):
             start = valued_count + (1 + TILE_ROW_COUNT) * column
             value = numbers[np.uint64(start + 1 + index)]
             if value != 0:
-                ends = _add_entry(chunk, row, ends, np.int64(numbers[np.uint64(start)]), value)
+                ends = _add_entry(chunk, row, ends, _to_int64(numbers[np.uint64(start)]), value)
         count = ends[0] + ends[1] + ends[2] - firsts[0] - firsts[1] - firsts[2]
         chunk.fields[ENTRY_COUNTS, np.uint64(row)] = count
         for entry in range(PRIVATE_GROUP_SIZE):
