@@ -96,9 +96,8 @@ def check_square_sums(table, space, square_sums, keys):
     for thread_count in (1, 3):
         is_spread = space.find_spread_features(thread_count)
         sums = square_sums.shared[:-1].astype(float)
-        sums[locations.special_indices] = square_sums.get_special_sums(
-            locations, is_spread
-        ).features
+        special = square_sums.get_special_sums(locations, is_spread)
+        sums[locations.special_indices] = special.features
         # Threads lose a few additions.
         assert np.isclose(sums, expected[features], 1e-4, 1e-4).mean() > 0.995
         assert sums.sum() == pytest.approx(expected.sum(), rel=1e-2)

@@ -375,7 +375,6 @@ def _set_records(
         slope, gain = column.gain_factor * (slope - offset), column.gain_factor * gain
         if len(sums.gain_factors):
             gain *= min(_MAX_SIGMA, max(1.0, sums.gain_factors[item]))
-        is_exact &= store_record(
-            wide, compact, numbers[item], (weight, threshold, slope, offset, gain)
-        )
+        terms = weight, threshold, slope, offset, gain
+        is_exact &= store_record(wide, compact, numbers[item], terms)
     return is_exact

@@ -311,7 +311,8 @@ def _add_statistics(
             loss = compute_loss(settings.loss, margin, batch[LABEL + index])
             sums.row_sums[SUM_COUNT] += batch[WEIGHT + index] * loss
         _add_weighted_rows(batch, WEIGHT, size, dense, sums.factor)
-    _add_binary_sums(settings, chunk, start, size, batch, sums.limbs.binary, scan.limbs.binary)
+    _add_private_sums(chunk, start, size, batch, sums.limbs.binary)
+    _add_shared_sums(chunk, start, size, batch, scan.limbs.binary, settings.is_cross_thread)
     _add_valued_sums(scan, chunk, start, size, batch, sums.limbs.valued)
 
 
@@ -338,14 +339,8 @@ def _start_duals(
 
 
 @compile_subroutine
-def _add_binary_sums(
-    settings: RowSettings,
-    chunk: Chunk,
-    start: int,
-    size: int,
-    batch: Floats,
-    private: Integers,
-    shared: Integers,
+def _add_private_sums(
+    chunk: Chunk, start: int, size: int, batch: Floats, private: Integers
 ) -> None:
     for index in range(size):
         dual, upper, lower = _get_coefficients(batch, index)
@@ -357,17 +352,21 @@ def _add_binary_sums(
                 limbs[DUAL_CHANNEL] += dual
                 limbs[UPPER_CHANNEL] += upper
                 limbs[LOWER_CHANNEL] += lower
-    address, is_cross_thread = get_array_address(shared), settings.is_cross_thread
+
+
+@compile_subroutine
+def _add_shared_sums(
+    chunk: Chunk, start: int, size: int, batch: Floats, shared: Integers, is_cross_thread: bool
+) -> None:
+    address = get_array_address(shared)
     last = max(1, chunk.ends[SHARED_ENDS, np.uint64(start + size)]) - 1
     for index in range(size):
         dual, upper, lower = _get_coefficients(batch, index)
         channel, limit = (UPPER_CHANNEL, upper) if upper else (LOWER_CHANNEL, lower)
         for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
-            upcoming = (
-                address + _LIMBS_SIZE * chunk.shared[np.uint64(min(last, np.int64(entry) + 8))]
-            )
-            prefetch_address(upcoming, True)
-            prefetch_address(upcoming + 16, True)
+            upcoming = _LIMBS_SIZE * chunk.shared[np.uint64(min(last, np.int64(entry) + 8))]
+            prefetch_address(address + upcoming, True)
+            prefetch_address(address + upcoming + _LIMBS_SIZE - 1, True)
             first_limb = BINARY_LIMB_COUNT * np.int64(chunk.shared[entry])
             add_element(shared, first_limb + DUAL_CHANNEL, dual, is_cross_thread)
             add_element(shared, first_limb + channel, limit, is_cross_thread)
