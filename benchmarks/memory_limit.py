@@ -33,13 +33,17 @@ ROLES = "coordinator", "server", "worker"
 
 
 @contextlib.contextmanager
-def run_node(arguments: argparse.Namespace, role: str, *options: str) -> Iterator[psutil.Process]:
+def run_node(
+    arguments: argparse.Namespace, role: str, group: Path | None = None
+) -> Iterator[psutil.Process]:
     endpoint = format_sqlite_endpoint(arguments.directory / "coordinator")
     command = [
-        *(*COMMAND, role, f"--data-directory={arguments.directory / role}", *options),
+        *(*COMMAND, role, f"--data-directory={arguments.directory / role}"),
         f"--listen=127.0.0.1:{arguments.port + ROLES.index(role)}",
         f"--metadata-endpoints={endpoint}",
     ]
+    if group:  # The worker's default --memory-limit is that of its cgroup.
+        command = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', str(group), *command]
     with (arguments.directory / f"{role}.log").open("a") as log:
         process = psutil.Popen(command, stderr=log)
         try:
@@ -83,9 +87,8 @@ def measure_jobs(arguments: argparse.Namespace, client: Client, limit: str) -> N
     """The first job fetches the rows, and the repeated one also starts from zero."""
     with (
         create_cgroup(arguments.cgroup, parse_byte_count(limit)) as group,
-        run_node(arguments, "worker", f"--memory-limit={limit}") as worker,
+        run_node(arguments, "worker", group) as worker,
     ):
-        (group / "cgroup.procs").write_text(str(worker.pid))
         for name in "first", "repeated":
             job_id, read_bytes = f"{name}-{time.time_ns()}", worker.io_counters().read_bytes
             version = client.train_model(MODEL, DATASET, job_id=job_id, l2="10/n")

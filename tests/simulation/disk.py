@@ -3,6 +3,8 @@
 import errno
 from dataclasses import dataclass
 
+import numpy as np
+
 DEFAULT_FREE_BYTE_COUNT = 1 << 40
 
 
@@ -31,12 +33,12 @@ class MemoryDisk:
         return self._get_file(name).content[offset : offset + length]
 
     def map_file(self, name):
-        return memoryview(self._get_file(name).content)
+        return np.frombuffer(self._get_file(name).content, np.uint8)
 
-    def map_temporary_file(self, content):
+    def map_temporary_file(self, parts):
         if self.rejects_writes:
             raise OSError(errno.ENOSPC, "No space left on device")
-        return memoryview(bytes(content))
+        return np.frombuffer(b"".join(parts), np.uint8)
 
     def write_file(self, name, offset, parts):
         file = self.files.setdefault(name, File())

@@ -10,7 +10,8 @@ from dualgap.runtime.tasks import TaskSet
 from dualgap.storage import block_cache
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.blob_messages import DeleteBlobs, ProtectedWriteSequences
-from dualgap.storage.block_cache import BlockCache, CacheDisk
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.cache_files import CacheDisk
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.file_maps import find_map
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
@@ -27,17 +28,18 @@ async def put_blocks(client, block_count, block_size, seed=0):
 
 
 @use_virtual_time
-async def test_cache_survives_a_restart_and_refetches_only_corrupt_blocks():
+async def test_cache_survives_a_restart_and_refetches_only_corrupt_files():
     cluster, disk = MemoryCluster(1, 1), MemoryDisk()
     client = cluster.create_client()
     blocks, ranges = await put_blocks(client, 500, 100)
     cache = BlockCache(disk, client)
-    assert await cache.get_ranges(ranges, 5.0) == blocks
-    assert (len(disk.files), disk.sync_count) == (500, 0)
+    for start in range(0, 500, 5):
+        assert await cache.get_ranges(ranges[start : start + 5], 5.0) == blocks[start : start + 5]
+    assert (len(disk.files), disk.sync_count) == (100, 0)
     disk.corrupt_bytes(blocks[7])
     cluster.reply_sizes.clear()
     assert await BlockCache(disk, client).get_ranges(ranges, 5.0) == blocks
-    assert 100 < sum(cluster.reply_sizes) < 200
+    assert 500 < sum(cluster.reply_sizes) < 600
 
 
 @use_virtual_time
@@ -137,8 +139,21 @@ async def test_deleted_segments_expire_also_after_a_restart_but_not_during_an_ou
     with TaskSet() as tasks:
         tasks.start_task(BlockCache(disk, client).run_expiry(released.append))
         await asyncio.sleep(5 * block_cache.EXPIRY_SECONDS)
-        assert len(disk.files) == 6
+        assert len(disk.files) == 2
         cluster.paused.clear()
         await asyncio.sleep(5 * block_cache.EXPIRY_SECONDS)
     assert released == [{deleted[0].blob}]
-    assert sorted(disk.files) == sorted(f"{item.blob}.{item.digest}" for item in kept)
+    assert [name.partition(".")[0] for name in disk.files] == [kept[0].blob]
+
+
+@use_virtual_time
+async def test_start_deletes_incomplete_files_and_those_of_earlier_releases():
+    client, disk = MemoryCluster(1, 1).create_client(), MemoryDisk()
+    blocks, ranges = await put_blocks(client, 3, 100)
+    for key, item in enumerate(ranges, 1):
+        await BlockCache(disk, client).store_ranges({key: item}, 5.0)
+    truncated, corrupt, intact = disk.files
+    disk.truncate_file(truncated, 120)
+    disk.corrupt_byte(corrupt, 10)
+    disk.write_file(f"{ranges[0].blob}.{ranges[0].digest}", 0, blocks[:1])
+    assert (BlockCache(disk, client).list_keys(), list(disk.files)) == ([3], [intact])

@@ -34,7 +34,7 @@ from tests.simulation.violations import Violation
 
 STEPS = [
     (open_blocks, "PackedBlock"),
-    (feature_space, "decode_chunk"),
+    (feature_space, "NumberingBuilder"),
     (feature_space, "find_feature_ranks"),
     (feature_space, "create_table"),
     (block_scanner, "scan_tiles"),

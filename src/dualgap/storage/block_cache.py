@@ -1,24 +1,29 @@
-"""A worker's disk cache of row blocks and dictionaries, which the kernels read through maps."""
+"""A worker's disk cache of row blocks, which the kernels read through memory maps."""
 
 import asyncio
 import contextlib
 import logging
-import os
-import tempfile
-import weakref
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
-from pathlib import Path
-from typing import Protocol
+from itertools import accumulate, pairwise
 
 from dualgap.errors import UnavailableError
 from dualgap.runtime.concurrency import run_disk_operation
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.blob_messages import FindBlobs
-from dualgap.storage.digests import Buffer, Digest, compute_digest
-from dualgap.storage.disk import Disk, FileDisk
-from dualgap.storage.file_maps import map_descriptor
+from dualgap.storage.cache_files import (
+    MIN_MAPPED_SIZE,
+    CacheDisk,
+    CacheFile,
+    Entry,
+    MappingDisk,
+    list_cache_files,
+    list_file_sizes,
+    write_cache_file,
+)
+from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.stored_blocks import BlockReader, StoredBlock
+
+__all__ = ["BlockCache", "CacheDisk"]
 
 logger = logging.getLogger(__name__)
 
@@ -26,74 +31,34 @@ logger = logging.getLogger(__name__)
 MIN_FREE_SIZE = 512 << 20
 # The files take at most this fraction of the free space, because import files may need the rest.
 MAX_DISK_FRACTION = 0.5
-MIN_MAPPED_SIZE = 64 << 10
+# A file is the unit of eviction and of streaming, and a process can map only 65,530.
+MAX_FILE_SIZE = 4 << 20
 EXPIRY_SECONDS = 10.0
 
 
-class MappingDisk(Disk, Protocol):
-    def map_file(self, name: str) -> memoryview:
-        """Return the content, which stays readable after the file is deleted."""
-        ...
-
-    def map_temporary_file(self, content: Buffer) -> memoryview:
-        """Return a copy of content in a file without a name."""
-        ...
-
-
-class CacheDisk(FileDisk):
-    """A directory that may be deleted at any time. Every write first asks for the free space."""
-
-    def __init__(self, directory: Path) -> None:
-        with contextlib.suppress(OSError):
-            super().__init__(directory)
-
-    def get_free_byte_count(self) -> int:
-        self._directory.mkdir(exist_ok=True)
-        return super().get_free_byte_count()
-
-    def map_file(self, name: str) -> memoryview:
-        with (self._directory / name).open("rb", buffering=0) as file:
-            is_small = os.fstat(file.fileno()).st_size < MIN_MAPPED_SIZE
-            return memoryview(file.read()) if is_small else map_descriptor(file.fileno())
-
-    def map_temporary_file(self, content: Buffer) -> memoryview:
-        with tempfile.TemporaryFile(dir=self._directory) as file:
-            file.write(content)
-            file.flush()
-            return map_descriptor(file.fileno())
-
-
-@dataclass
-class _File:
-    """Its name is BLOB.DIGEST, followed by .KEY if key was known when it was written."""
-
-    name: str
-    size: int
-    key: int = 0
-    views: list[weakref.ref[memoryview]] = field(default_factory=list)
-
-    def list_views(self) -> list[weakref.ref[memoryview]]:
-        return [view for view in self.views if view() is not None]
-
-
 class BlockCache:
-    """Keeps each range in a file, and evicts the least recently used ones that nobody references.
+    """Keeps ranges in files, and evicts the least recently used files that nobody references.
 
-    Files are never synced or changed, and are verified at each read. A disk error only causes
-    cache misses. A key is any nonzero uint64 by which list_keys reports a range.
+    Every read verifies its ranges, and a disk error only causes cache misses.
+    A key is any nonzero uint64 by which list_keys reports a range.
     """
 
     def __init__(self, disk: MappingDisk, blobs: BlobClient, is_writable: bool = True) -> None:
         self._is_writable = is_writable
         self._disk = disk
         self._blobs, self._reader = blobs, BlockReader(blobs)
-        self._files: dict[str, _File] = {}  # By BLOB.DIGEST, in the order of their last use.
+        self._files: dict[str, CacheFile] = {}  # In the order of their last use.
+        self._range_files: dict[Digest, CacheFile] = {}
+        self._keys: list[int] | None = None
         self._used_size = self._unwritten_size = 0
         self._requested_blobs: set[Digest] = set()
-        self._index_files(self._list_files())
+        self._add_files(list_cache_files(disk))
 
     def list_keys(self) -> list[int]:
-        return [file.key for file in self._files.values() if file.key]
+        """Return the same object until the keys change."""
+        if self._keys is None:
+            self._keys = [key for file in self._files.values() for key in file.keys]
+        return self._keys
 
     def get_capacity(self) -> int:
         """Return the bytes that the cache and the temporary files could hold together."""
@@ -109,57 +74,48 @@ class BlockCache:
         self, ranges: Sequence[BlobRange], timeout: float, keys: Sequence[int] = ()
     ) -> list[Buffer]:
         """Return verified contents. Those that the disk holds are mapped, unless they are small."""
-        requested = dict(zip(map(_format_name, ranges), ranges, strict=True))
-        named_keys = dict(zip(map(_format_name, ranges), keys, strict=False))
         self._requested_blobs.update(item.blob for item in ranges)
-        contents = await self._read_files(requested)
-        if missing := {name: item for name, item in requested.items() if name not in contents}:
-            fetched = await self._fetch_ranges(missing, timeout)
-            await self._store_files(fetched, named_keys)
-            large = {
-                name: missing[name] for name in fetched if len(fetched[name]) >= MIN_MAPPED_SIZE
-            }
-            contents |= fetched | await self._read_files(large)
-        for name, key in named_keys.items():
-            if name in self._files:
-                self._files[name].key = key
-        return [contents[name] for name in map(_format_name, ranges)]
+        digests = [item.digest for item in ranges]
+        contents = await self._read_files(digests)
+        if missing := [item for item in ranges if item.digest not in contents]:
+            digest_keys = dict(zip(digests, keys, strict=False))
+            contents |= await self._fetch_ranges(missing, digest_keys, timeout)
+            contents |= await self._read_files([item.digest for item in missing], MIN_MAPPED_SIZE)
+        return [contents[digest] for digest in digests]
 
     async def store_ranges(self, ranges: Mapping[int, BlobRange], timeout: float) -> list[int]:
         """Fetch ranges to the disk if they fit, and return the keys of those that it has."""
-        names = {_format_name(item): key for key, item in ranges.items()}
-        missing = {name: ranges[key] for name, key in names.items() if name not in self._files}
-        if missing and await self._evict_files(sum(item.length for item in missing.values())):
-            await self._store_files(await self._fetch_ranges(missing, timeout), names)
-        return [key for key, item in ranges.items() if _format_name(item) in self._files]
+        missing = [item for item in ranges.values() if item.digest not in self._range_files]
+        if missing and await self._evict_files(sum(item.length for item in missing)):
+            keys = {item.digest: key for key, item in ranges.items()}
+            await self._fetch_ranges(missing, keys, timeout)
+        return [key for key, item in ranges.items() if item.digest in self._range_files]
 
-    async def spill_contents(self, contents: Sequence[Buffer]) -> list[Buffer]:
-        """Return maps of temporary copies, which may fill the disk, or else contents themselves."""
-
-        def map_content(content: Buffer) -> Buffer:
-            with contextlib.suppress(OSError):
-                if self._get_free_size() >= len(content):
-                    return self._disk.map_temporary_file(content)
-            return content
-
-        await self._evict_files(sum(map(len, contents)))
-        return await run_disk_operation(lambda: list(map(map_content, contents)))
+    async def spill_contents(self, contents: Sequence[Buffer]) -> list[Buffer] | None:
+        """Return copies in one temporary file, which may fill the disk, or None if that fails."""
+        offsets = list(accumulate(map(len, contents), initial=0))
+        await self._evict_files(offsets[-1])
+        with contextlib.suppress(OSError):
+            if await run_disk_operation(self._get_free_size) >= offsets[-1]:
+                copy = await run_disk_operation(self._disk.map_temporary_file, contents)
+                return [copy.data[start:stop] for start, stop in pairwise(offsets)]
+        return None
 
     async def run_expiry(self, release_segments: Callable[[set[Digest]], None]) -> None:
-        """Delete the files whose blobs garbage collection has deleted from the servers.
+        """Delete the files whose segments garbage collection has deleted from the servers.
 
-        release_segments receives those blobs, so that the caller can unmap their rows too.
+        release_segments receives those segments, so that the caller can unmap their rows too.
         """
         while True:
             await asyncio.sleep(EXPIRY_SECONDS)
             # The directory is listed, because a deletion may have failed.
-            names = list(await run_disk_operation(self._list_files))
-            blobs = self._requested_blobs.union(map(_get_blob, [*names, *self._files]))
+            names = [*self._files, *await run_disk_operation(list_file_sizes, self._disk)]
+            segments = self._requested_blobs.union(map(_get_segment, names))
             with contextlib.suppress(UnavailableError):
-                if deleted := await self._find_deleted_segments(blobs):
+                if deleted := await self._find_deleted_segments(segments):
                     release_segments(deleted)
                     self._requested_blobs -= deleted
-                    names = [name for name in (*names, *self._files) if _get_blob(name) in deleted]
+                    names = [name for name in names if _get_segment(name) in deleted]
                     await self._delete_files(names)
             if self._files:
                 await self._evict_files(0)
@@ -176,52 +132,56 @@ class BlockCache:
         return segments
 
     async def _fetch_ranges(
-        self, ranges: dict[str, BlobRange], timeout: float
-    ) -> dict[str, Buffer]:
-        contents = await self._blobs.get_ranges(list(ranges.values()), timeout)
-        return dict(zip(ranges, contents, strict=True))
+        self, ranges: Sequence[BlobRange], keys: Mapping[Digest, int], timeout: float
+    ) -> dict[Digest, Buffer]:
+        """Return the contents from the servers, and write them to the disk if they fit."""
 
-    async def _read_files(self, ranges: dict[str, BlobRange]) -> dict[str, Buffer]:
-        """Return the contents of the intact files, and delete the others."""
-
-        def map_files() -> None:
-            for name, file in files.items():
-                with contextlib.suppress(OSError):
-                    content = self._disk.map_file(file.name)
-                    if compute_digest(content) == ranges[name].digest:
-                        contents[name] = content
-
-        contents: dict[str, memoryview] = {}
-        if files := {name: self._files.pop(name) for name in ranges if name in self._files}:
-            self._files |= files
-            await run_disk_operation(map_files)
-            for name, content in contents.items():
-                files[name].views = [*files[name].list_views(), weakref.ref(content)]
-            await self._delete_files([name for name in files if name not in contents])
-        return dict(contents)
-
-    async def _store_files(self, contents: dict[str, Buffer], keys: dict[str, int]) -> None:
         def write_files() -> None:
-            for name, content in contents.items():
-                name += f".{keys[name]}" if name in keys else ""
-                try:
-                    self._disk.delete_file(name)  # A map of it must not change.
-                    self._disk.write_file(name, 0, [content])
-                except OSError as error:
-                    logger.warning("cache_write_failed error=%s", error)
-                    with contextlib.suppress(OSError):
-                        self._disk.delete_file(name)
-                    return
-                sizes[name] = len(content)
+            groups, offset = dict[tuple[Digest, int], list[Entry]](), 0
+            for item in ranges:
+                entry = Entry(item.digest, len(contents[item.digest]), keys.get(item.digest, 0))
+                groups.setdefault((item.blob, offset // MAX_FILE_SIZE), []).append(entry)
+                offset += entry.length
+            for (blob, _), entries in groups.items():
+                parts = [contents[entry.digest] for entry in entries]
+                files.append(write_cache_file(self._disk, blob, entries, parts))
 
-        sizes, size = dict[str, int](), sum(map(len, contents.values()))
-        if await self._evict_files(size):
+        buffers, files = await self._blobs.get_ranges(ranges, timeout), list[CacheFile]()
+        contents = {item.digest: buffer for item, buffer in zip(ranges, buffers, strict=True)}
+        if await self._evict_files(size := sum(map(len, buffers))):
             self._unwritten_size += size
             try:
                 await run_disk_operation(write_files)
+            except OSError as error:
+                logger.warning("cache_write_failed error=%s", error)
             finally:
                 self._unwritten_size -= size
-                self._index_files(sizes)
+                self._add_files(files)
+        return contents
+
+    async def _read_files(
+        self, digests: Sequence[Digest], min_file_size: int = 0
+    ) -> dict[Digest, Buffer]:
+        """Return the ranges that are in intact files, and delete the other files."""
+
+        def read_files() -> None:
+            for file, members in groups.items():
+                try:
+                    contents.update(file.read_ranges(self._disk, members))
+                except OSError as error:
+                    logger.warning("cache_read_failed error=%s", error)
+                    failed_names.append(file.name)
+
+        contents: dict[Digest, Buffer] = {}
+        groups, failed_names = dict[CacheFile, list[Digest]](), list[str]()
+        for digest in digests:
+            if (file := self._range_files.get(digest)) and file.size >= min_file_size:
+                groups.setdefault(file, []).append(digest)
+        if groups:
+            self._files |= {file.name: self._files.pop(file.name) for file in groups}
+            await run_disk_operation(read_files)
+            await self._delete_files(failed_names)
+        return contents
 
     async def _evict_files(self, added_size: int) -> bool:
         """Return whether files of added_size may be written."""
@@ -233,34 +193,32 @@ class BlockCache:
         for name, file in self._files.items():
             if excess_size <= 0:
                 break
-            if not file.list_views():
+            if not file.is_in_use:
                 excess_size -= file.size
                 names.append(name)
         await self._delete_files(names)
         return excess_size <= 0
 
+    def _add_files(self, files: Sequence[CacheFile]) -> None:
+        for file in files:
+            if file.name not in self._files:
+                self._files[file.name], self._keys = file, None
+                self._used_size += file.size
+            self._range_files |= dict.fromkeys(file.ranges, self._files[file.name])
+
     async def _delete_files(self, names: Sequence[str]) -> None:
         def delete_files() -> None:
-            for name in (*names, *(file.name for file in files)):
+            for name in names:
                 with contextlib.suppress(OSError):
                     self._disk.delete_file(name)
 
-        files = [self._files.pop(name) for name in names if name in self._files]
-        self._used_size -= sum(file.size for file in files)
+        for file in filter(None, (self._files.pop(name, None) for name in names)):
+            self._used_size, self._keys = self._used_size - file.size, None
+            for digest in file.ranges:
+                if self._range_files.get(digest) is file:
+                    del self._range_files[digest]
         if names:
             await run_disk_operation(delete_files)
-
-    def _index_files(self, sizes: dict[str, int]) -> None:
-        for file_name, size in sizes.items():
-            *parts, key = [*file_name.split("."), "", ""][:3]
-            if (name := ".".join(parts)) not in self._files:
-                self._files[name] = _File(file_name, size, int(key) if key.isdecimal() else 0)
-                self._used_size += size
-
-    def _list_files(self) -> dict[str, int]:
-        with contextlib.suppress(OSError):
-            return self._disk.list_files()
-        return {}
 
     def _get_free_size(self) -> int:
         with contextlib.suppress(OSError):
@@ -268,10 +226,5 @@ class BlockCache:
         return 0
 
 
-def _format_name(item: BlobRange) -> str:
-    return f"{item.blob}.{item.digest}"
-
-
-def _get_blob(file_name: str) -> Digest:
-    """The pack files of release 0.1.0 name no existing segment, so they are deleted."""
+def _get_segment(file_name: str) -> Digest:
     return file_name.partition(".")[0]

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.storage.digests import Buffer
 
@@ -62,12 +63,12 @@ class FileMap:
             _libc.madvise(self._address + offset, size, mmap.MADV_WILLNEED)
 
 
-def map_descriptor(descriptor: int) -> memoryview:
-    return np.asarray(FileMap(descriptor)).data
+def map_descriptor(descriptor: int) -> NDArray[np.uint8]:
+    return np.asarray(FileMap(descriptor))
 
 
 def find_map(content: Buffer) -> FileMap | None:
-    """Return None unless content is from map_descriptor."""
+    """Return None unless content is a view of a result of map_descriptor."""
     owner = getattr(memoryview(content).obj, "base", None)
     return owner if isinstance(owner, FileMap) else None
 

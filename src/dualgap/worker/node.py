@@ -20,7 +20,8 @@ from dualgap.runtime.concurrency import (
 )
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.runtime.tasks import TaskSet
-from dualgap.storage.block_cache import BlockCache, MappingDisk
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.cache_files import MappingDisk
 from dualgap.storage.digests import Digest
 from dualgap.training.messages import (
     CacheBlocks,

@@ -1,24 +1,26 @@
 """The verified blocks that a worker's kernels can read: resident, streamed or on the heap."""
 
+import itertools
 import math
+import weakref
 from collections.abc import Callable, Iterable, Sequence
 
 from dualgap.operations.block_groups import split_blocks
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.runtime.concurrency import map_concurrently, run_blocking
+from dualgap.scheduling.stripes import GOLDEN_RATIO
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import PackedBlock
-from dualgap.solver.local.windows import MAPPED_WINDOW_COUNT, WINDOW_BLOCK_COUNT
-from dualgap.storage.block_cache import BlockCache
-from dualgap.storage.file_maps import find_map
+from dualgap.solver.local.windows import MAPPED_WINDOW_COUNT, WINDOW_SOURCE_COUNT
+from dualgap.storage.block_cache import MAX_FILE_SIZE, BlockCache
+from dualgap.storage.file_maps import FileMap, find_map
 from dualgap.storage.stored_blocks import StoredBlock, convert_blocks, create_local_dictionary
 from dualgap.training.manifest import Block
 from dualgap.training.memory import compute_resident_bytes
 
 READ_TIMEOUT = 60.0
-# A batch is large enough to repay the millisecond that it costs.
-READ_BATCH_BYTES = 8 * 2**20
-MIN_CONCURRENT_BATCH_COUNT = 3
+READ_BATCH_BYTES = MAX_FILE_SIZE
+CONCURRENT_BATCHES_PER_THREAD, MIN_CONCURRENT_BATCH_COUNT = 2, 3
 # Beyond this fraction of the memory, blocks that the cache does not hold go to temporary files.
 MAX_HEAP_FRACTION = 0.25
 
@@ -37,8 +39,10 @@ class OpenBlocks:
         self.heap_byte_count = 0
         self._cache, self._threads = cache, threads
         self._heap_sizes: dict[int, int] = {}
-        # Keys are hashes, so those from this one on are a random part of the blocks.
-        self._min_streamed_key: float = math.inf
+        # Each file has a position in [0, 1), and is streamed from _resident_fraction on. The
+        # positions are spread evenly over any run of files.
+        self._positions = weakref.WeakKeyDictionary[FileMap, float]()
+        self._file_indices, self._resident_fraction = itertools.count(), 1.0
         # For blocks of formats 1 and 3, and the stored size of the sample that it was made from.
         self._local_dictionary: Dictionary | None = None
         self._sample_size = 0
@@ -59,8 +63,11 @@ class OpenBlocks:
         if batches := split_blocks(missing, READ_BATCH_BYTES):
             self.limit_resident_blocks(missing, feature_count)
             await open_batch(batches[0])
-            count = max(MIN_CONCURRENT_BATCH_COUNT, self._threads.count)
+            count = max(
+                MIN_CONCURRENT_BATCH_COUNT, CONCURRENT_BATCHES_PER_THREAD * self._threads.count
+            )
             await map_concurrently(open_batch, batches[1:], count)
+            self.limit_resident_blocks((), feature_count)  # The heap may have grown.
         return count_stored_bytes(missing)
 
     def close_blocks(self, keys: Iterable[int]) -> None:
@@ -78,50 +85,51 @@ class OpenBlocks:
             count_stored_bytes(blocks),
         )
         limit = compute_resident_bytes(self.memory_byte_count, row_count, feature_count)
-        previous_key, self._min_streamed_key = self._min_streamed_key, math.inf
-        if blocks and size > limit:
-            limit -= MAPPED_WINDOW_COUNT * WINDOW_BLOCK_COUNT * size / len(blocks)
-            limit -= self.heap_byte_count
-            for block in sorted(blocks, key=lambda block: block.key):
-                limit -= block.reference.location.length * (block.key not in self._heap_sizes)
-                if limit < 0:
-                    self._min_streamed_key = block.key
-                    break
-        if self._min_streamed_key != previous_key:
-            for key, packed in self.packed_blocks.items():
-                self._set_source(key, packed)
+        fraction = 1.0
+        if size > max(limit, self.heap_byte_count):
+            limit -= (
+                self.heap_byte_count + MAPPED_WINDOW_COUNT * WINDOW_SOURCE_COUNT * MAX_FILE_SIZE
+            )
+            fraction = max(0.0, limit / (size - self.heap_byte_count))
+        if fraction != self._resident_fraction:
+            self._resident_fraction = fraction
+            self._set_sources(self.packed_blocks.values())
 
-    def _set_source(self, key: int, packed: PackedBlock) -> None:
-        source = find_map(packed.content) if key >= self._min_streamed_key else None
-        if source and not packed.source:
-            source.release_pages()
-        packed.source = source
+    def _set_sources(self, blocks: Iterable[PackedBlock]) -> None:
+        released: dict[FileMap, None] = {}
+        for block in blocks:
+            if file := find_map(block.content):
+                if file not in self._positions:
+                    self._positions[file] = next(self._file_indices) * GOLDEN_RATIO % 1
+                is_streamed = self._positions[file] >= self._resident_fraction
+                if is_streamed and block.source is None:
+                    released[file] = None
+                block.source = file if is_streamed else None
+        for file in released:
+            file.release_pages()
 
     async def _open_batch(self, blocks: Sequence[Block], is_first: bool) -> None:
-        locations, keys = (
-            [item.reference.location for item in blocks],
-            [item.key for item in blocks],
-        )
+        keys = [block.key for block in blocks]
+        locations = [block.reference.location for block in blocks]
         stored = await self._cache.read_blocks(locations, READ_TIMEOUT, keys)
         if not all(item.dictionary for item in stored):
             stored = await run_blocking(self._convert_blocks, stored, is_first)
-        contents = [item.content for item in stored]
-        is_on_heap = [find_map(content) is None for content in contents]
-        heap = [content for content, flag in zip(contents, is_on_heap, strict=True) if flag]
-        if self.heap_byte_count + sum(map(len, heap)) > MAX_HEAP_FRACTION * self.memory_byte_count:
-            copies = iter(await self._cache.spill_contents(heap))
-            for index, content in enumerate(contents):
-                if is_on_heap[index]:
-                    contents[index] = next(copies)
-                    is_on_heap[index] = contents[index] is content
-        for block, content, item, flag in zip(blocks, contents, stored, is_on_heap, strict=True):
+        contents = {key: item.content for key, item in zip(keys, stored, strict=True)}
+        sizes = {key: len(content) for key, content in contents.items() if not find_map(content)}
+        heap_size = self.heap_byte_count + sum(sizes.values())
+        if sizes and heap_size > MAX_HEAP_FRACTION * self.memory_byte_count:
+            copies = await self._cache.spill_contents([contents[key] for key in sizes])
+            if copies is not None:
+                contents, sizes = contents | dict(zip(sizes, copies, strict=True)), {}
+        packed = {}
+        for key, item in zip(keys, stored, strict=True):
             assert item.dictionary
-            self.packed_blocks[block.key] = packed = PackedBlock(content, item.dictionary)
-            self.blocks[block.key] = block
-            self._set_source(block.key, packed)
-            if flag:
-                self._heap_sizes[block.key] = len(content)
-                self.heap_byte_count += len(content)
+            packed[key] = PackedBlock(contents[key], item.dictionary)
+        self._set_sources(packed.values())
+        self.blocks.update(zip(keys, blocks, strict=True))
+        self.packed_blocks |= packed
+        self._heap_sizes |= sizes
+        self.heap_byte_count += sum(sizes.values())
 
     def _convert_blocks(self, blocks: list[StoredBlock], is_first: bool) -> list[StoredBlock]:
         """Few dictionaries make a fast pass, so only a much larger sample gives a new one."""

@@ -1,0 +1,143 @@
+"""A real worker's mapped cache files: damage, restarts, deletion and rows beyond its memory."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+
+import dualgap
+from dualgap.errors import MemoryFullError
+from dualgap.node.context import NodeContext
+from dualgap.protocol.records import BlockReference
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
+from dualgap.rows.packed.encoder import encode_block
+from dualgap.storage import block_cache
+from dualgap.storage.blob_client import BlobRange
+from dualgap.storage.cache_files import CacheDisk
+from dualgap.storage.digests import compute_digest
+from dualgap.synthetic.generator import GeneratorSettings, generate_partition
+from dualgap.training import memory
+from dualgap.training.manifest import Block
+from dualgap.worker import open_blocks
+from dualgap.worker.row_store import RowStore
+from tests.storage.fakes import MemoryCluster, use_virtual_time
+
+
+def generate_rows(row_count, seed=0):
+    settings = GeneratorSettings(
+        row_count=row_count, feature_count=2500, partition_count=1, seed=seed
+    )
+    return generate_partition(settings, 0)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with (
+        dualgap.LocalCluster.start(tmp_path_factory.mktemp("cluster"), 1) as cluster,
+        dualgap.Client(cluster.urls, retry_timeout=60) as client,
+    ):
+        for seed, name in enumerate(("first", "second")):
+            rows = generate_rows(20_000, seed)
+            client.import_rows(name, {name: rows}, 2500)
+        yield cluster, client
+
+
+def find_worker(cluster):
+    return next(node for node in cluster.nodes if node.role == "worker")
+
+
+def list_files(worker):
+    return {path: path.stat().st_mtime_ns for path in (worker.data_directory / "cache").iterdir()}
+
+
+@pytest.mark.parametrize("fault", ["corrupt", "truncated", "deleted"])
+def test_damage_to_mapped_files_costs_only_time(cluster, unique_name, fault):
+    cluster, client = cluster
+    worker = find_worker(cluster)
+    cluster.restart_nodes([worker.node_id])
+    worker, expected = find_worker(cluster), client.train_model(f"{unique_name}-0", "first")
+    assert str(worker.data_directory / "cache") in Path(f"/proc/{worker.pid}/maps").read_text()
+    for path in list_files(worker):
+        with path.open("r+b") as file:
+            size = file.seek(0, 2)
+            if fault == "corrupt":
+                file.seek(size // 2)
+                file.write(b"\xff" * 1000)
+            elif fault == "truncated":
+                file.truncate(size // 2)
+    if fault == "deleted":
+        shutil.rmtree(worker.data_directory / "cache")
+    version = client.train_model(unique_name, "first")
+    assert version.primal == pytest.approx(expected.primal, rel=2e-4)
+    assert client.audit_version(unique_name).is_match
+    assert worker.is_running
+    assert ("cache_read_failed" in worker.log_path.read_text()) or fault == "deleted"
+
+
+def test_restart_and_change_of_job_fetch_no_rows(cluster, unique_name):
+    cluster, client = cluster
+    cluster.restart_nodes([find_worker(cluster).node_id])
+    for dataset in "first", "second":
+        client.train_model(f"{unique_name}-{dataset}", dataset)
+    files = list_files(find_worker(cluster))
+    cluster.restart_nodes([find_worker(cluster).node_id])
+    for dataset in "second", "first", "second":
+        client.train_model(f"{unique_name}-{dataset}", dataset)
+    assert len(files) >= 2
+    assert list_files(find_worker(cluster)) == files
+
+
+async def create_store(directory, is_writable, memory_fraction):
+    """Return a store whose memory is a fraction of the rows, and their blocks."""
+    client, blocks = MemoryCluster(1, 1).create_client(), []
+    for index in range(20):
+        rows = generate_rows(2000, index)
+        digest = await client.put_blob(content := encode_block(rows, EMPTY_DICTIONARY), 1, 5.0)
+        location = BlobRange(digest, 0, len(content), compute_digest(content))
+        blocks.append(Block(index, index + 1, BlockReference(location, rows.row_count, 0), 1.0))
+    byte_count = int(memory_fraction * open_blocks.count_stored_bytes(blocks))
+    context = NodeContext("worker", "", "", "", None, None, None, memory_byte_count=byte_count)
+    cache = block_cache.BlockCache(CacheDisk(directory), client, is_writable)
+    return RowStore(context, client, cache), blocks
+
+
+@pytest.fixture
+def small_windows(monkeypatch):
+    monkeypatch.setattr(memory, "PROCESS_BYTES", 0)
+    monkeypatch.setattr(open_blocks, "MAX_FILE_SIZE", 0)
+    monkeypatch.setattr(open_blocks, "READ_BATCH_BYTES", 1)
+
+
+@pytest.mark.usefixtures("small_windows")
+@pytest.mark.parametrize("is_writable", [True, False])
+@pytest.mark.parametrize("memory_fraction", [0.7, 2.0])
+@use_virtual_time
+async def test_only_rows_beyond_the_memory_are_streamed(tmp_path, is_writable, memory_fraction):
+    store, blocks = await create_store(tmp_path, is_writable, memory_fraction)
+    await store.load_rows(blocks)
+    opened = store.open_blocks
+    resident = [item for item in blocks if opened.packed_blocks[item.key].source is None]
+    limit = memory.compute_resident_bytes(opened.memory_byte_count, 40_000, 0)
+    expected_size = min(limit, open_blocks.count_stored_bytes(blocks))
+    assert open_blocks.count_stored_bytes(resident) == pytest.approx(expected_size, rel=0.2)
+    assert bool(list(tmp_path.iterdir())) == is_writable
+
+
+@pytest.mark.usefixtures("small_windows")
+@use_virtual_time
+async def test_rows_that_fit_neither_memory_nor_disk_are_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(CacheDisk, "get_free_byte_count", lambda _: 0)
+    store, blocks = await create_store(tmp_path, True, 0.7)
+    with pytest.raises(MemoryFullError, match="disk cannot hold"):
+        await store.load_rows(blocks)
+    await store.load_rows(blocks[:5], [])
+    assert len(store.blocks) == 5
+
+
+@use_virtual_time
+async def test_load_does_not_wait_for_a_step(tmp_path):
+    store, blocks = await create_store(tmp_path, True, 1000)
+    async with store.lock:
+        await asyncio.wait_for(store.load_rows(blocks), 10)
+        assert await store.run_solver(lambda solver: len(solver.blocks)) == len(blocks)
