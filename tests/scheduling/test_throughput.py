@@ -1,11 +1,8 @@
-import math
-
 import numpy as np
 import pytest
 
 from dualgap.scheduling.assignment import BALANCE_TOLERANCE
 from dualgap.scheduling.throughput import IDLE_ROUNDS, MAX_SAMPLE_COUNT, SAMPLE_COUNT, Throughput
-from dualgap.scheduling.timing import compute_final_limit, compute_time_limit
 
 NORMAL = dict.fromkeys("abcde", 3.0)
 
@@ -81,16 +78,3 @@ def test_loads_set_the_share_until_the_first_attempt():
     assert throughput.estimate_load_seconds(2e9) == pytest.approx(6)
     throughput.record_attempt(NORMAL)
     assert throughput.compute_shares("abcde")["a"] == 1
-
-
-def test_time_limit_needs_two_thirds_and_spares_workers_that_queue():
-    assert compute_time_limit(1.2, [1.0] * 6, 10) == math.inf
-    assert 1 < compute_time_limit(1.2, [1.0] * 7, 10) < 1.3
-    assert 1 < compute_time_limit(1.2, [1.0] * 7 + [5.0] * 3, 10) < 1.3
-    assert compute_time_limit(1.2, range(1, 68), 100) > 100
-
-
-def test_final_limit_interrupts_only_the_slowest_fifth():
-    assert compute_final_limit([1.0] * 79, 100) == math.inf
-    assert 1.2 < compute_final_limit([1.0] * 79 + [1.2], 100) < 1.4
-    assert compute_final_limit([1.0] * 3, 4) == math.inf

@@ -21,7 +21,7 @@ from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import create_solver_state
 from dualgap.storage.weights import WeightIndex, decode_weight_part
 from dualgap.training.manifest import Manifest, Plan, create_weight_index, enumerate_blocks
-from dualgap.training.messages import RunAttempt, WorkerResult
+from dualgap.training.messages import RunAttempt, RunTask, WorkerResult
 from tests.simulation.datasets import compute_objective, compute_optimum, create_original_rows
 from tests.simulation.violations import require_property
 
@@ -62,18 +62,18 @@ class RoundChecker:
     def __init__(self, replicas):
         self.models = {}
         self._replicas = replicas
-        self._reports = defaultdict(lambda: defaultdict(dict))  # by base, attempt id, worker id
+        self._reports = defaultdict(lambda: defaultdict(dict))  # by base, attempt id, task id
         self._blocks = {}
         self._dual_links = {}
 
     def record_reply(self, address, request, reply):
+        request = request.attempt if isinstance(request, RunTask) else request
         if (
             isinstance(request, RunAttempt)
             and isinstance(reply, WorkerResult)
             and not request.is_evaluation
         ):
-            worker_id = address[address.index("worker") :]  # A duplicate's address has a prefix.
-            self._reports[request.base][request.attempt_id][worker_id] = reply
+            self._reports[request.base][request.attempt_id][request.task_id] = reply
 
     def check_round(self, base_digest, digest):
         """Require that the round consists of reports of one attempt on exactly its base."""
@@ -184,8 +184,8 @@ class RoundChecker:
 
     def _is_result_of_reports(self, base, manifest, reports):
         remaining_states, expected_states = map_block_states(base), map_block_states(base)
-        for worker_id in manifest.included_workers:
-            if (result := reports.get(worker_id)) is None:
+        for task_id in manifest.included_workers:
+            if (result := reports.get(task_id)) is None:
                 return False
             for state, block_ids in result.starting_states:
                 if any(remaining_states.pop(block_id, "used") != state for block_id in block_ids):

@@ -169,6 +169,32 @@ def add_coordinator_disk_faults(scenario):
     return replace(scenario, fault_sequences=(*scenario.fault_sequences, faults))
 
 
+def add_stragglers(scenario):
+    """Use more workers and blocks, and make workers late while they have an attempt or a task."""
+    generator = random.Random(f"stragglers/{scenario.seed}")
+    choose = generator.choice
+    sequences = tuple(
+        tuple(
+            Fault(
+                choose(["slowdown", "slowdown", "pause", "pause", "kill"]),
+                trigger,
+                generator.randint(1, 12 if trigger == "RunAttempt" else 4),
+                "receiver",
+                round(choose([0.1, 0.3, 1.0]) * generator.uniform(0.5, 1), 3),
+            )
+            for _ in range(generator.randint(1, 6))
+        )
+        for trigger in ("RunAttempt", "RunAttempt", "RunTask")
+    )
+    return replace(
+        scenario,
+        worker_count=generator.randint(3, 7),
+        initial_partitions=choose([("p0", "p1"), ("large",)]),
+        constants=scenario.constants | {"solver.local.block_scanner._MIN_GROUP_ROWS": 1},
+        fault_sequences=(*scenario.fault_sequences, *sequences),
+    )
+
+
 def remove_replicas(scenario):
     """Use one replica, as with SQLite, and add the faults that its witnesses must handle."""
     generator = random.Random(f"single_replica/{scenario.seed}")
@@ -195,6 +221,7 @@ EXTENSIONS = {
     "coordinator_disks": add_coordinator_disk_faults,
     "single_replica": remove_replicas,
     "model_settings": add_model_settings,
+    "stragglers": add_stragglers,
 }
 
 

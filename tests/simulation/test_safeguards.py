@@ -58,8 +58,8 @@ def accept_late_update(monkeypatch):
     original = StagedUpdates.close_attempt
 
     def close_attempt(staged, request):
-        included = tuple(sorted({*request.included_workers, *staged._updates}))
-        return original(staged, replace(request, included_workers=included))
+        included = tuple(sorted({*request.task_ids, *staged._updates}))
+        return original(staged, replace(request, task_ids=included))
 
     monkeypatch.setattr(StagedUpdates, "close_attempt", close_attempt)
 
@@ -69,7 +69,7 @@ def accept_update_of_earlier_attempt(monkeypatch):
     original, late_requests = ShardHost.push_update, {}
 
     async def push_update(host, request):
-        key = host, request.worker_id, len(request.payload)
+        key = host, request.task_id, len(request.payload)
         payload = late_requests.pop(key, request).payload
         if (is_staged := await original(host, replace(request, payload=payload))) is False:
             late_requests[key] = request

@@ -25,14 +25,16 @@ INVALID_REPORTS = {
 
 @pytest.fixture
 def attempt():
-    return Attempt(SimpleNamespace(attempt_id=ATTEMPT_ID, base=BASE), GROUPS)
+    return Attempt(
+        SimpleNamespace(attempt_id=ATTEMPT_ID, base=BASE, phase="pass", is_evaluation=False), GROUPS
+    )
 
 
 def test_attempt_closes_after_all_reports(attempt):
     for worker_id, report in REPORTS.items():
-        assert attempt.pending_workers
+        assert attempt.pending_tasks
         assert attempt.accept_report(worker_id, report)
-    assert not attempt.pending_workers
+    assert not attempt.pending_tasks
     assert attempt.included == REPORTS
 
 
@@ -44,7 +46,7 @@ def test_invalid_report_is_rejected(attempt, case_name):
 
 def test_duplicate_late_and_unknown_workers_are_rejected(attempt):
     attempt.accept_report("a", REPORTS["a"])
-    attempt.exclude_worker("b")
+    attempt.exclude_task("b")
     for worker_id, report in [("a", REPORTS["a"]), ("b", REPORTS["b"]), ("d", REPORTS["c"])]:
         assert not attempt.accept_report(worker_id, report)
     assert list(attempt.included) == ["a"]

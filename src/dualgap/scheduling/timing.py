@@ -1,9 +1,9 @@
-"""The round deadline, and the time limit of an attempt."""
+"""The round deadline, and the deadline and time limit of an attempt."""
 
 import math
 import statistics
 from collections import deque
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Iterable
 
 from dualgap.membership.liveness import IDLE_ABSENCE_SECONDS
 from dualgap.scheduling.throughput import NOISE_SECONDS
@@ -14,11 +14,10 @@ ROUNDS_PER_DEADLINE = 3
 # The fraction of its own rows that each survivor loads when 30% of the workers fail.
 RELOAD_FRACTION = 0.3 / 0.7
 TRANSFER_TIMEOUT_DEADLINES = 4
-# An interrupted pass costs only its remaining rows, but any other step needs another attempt.
-PASS_LIMIT_FACTOR, SCAN_LIMIT_FACTOR = 1.2, 2.0
-# A pass also ends shortly after this fraction of the workers has finished. The rows that the others
-# omit then cost less than the wait for them (journal/scheduling.md).
-FINISHED_FRACTION, FINISHED_LIMIT_FACTOR = 0.8, 1.08
+# Omitting rows from a pass, or having others scan them, costs this multiple of their time.
+LATE_ROW_COST = 1.5
+# A pass starts with a time limit of this multiple of the previous one's typical time.
+PASS_LIMIT_FACTOR = 1.2
 
 
 def count_quorum(worker_count: int) -> int:
@@ -32,7 +31,16 @@ def extrapolate_seconds(result: WorkerResult, row_factor: float = 1.0) -> float:
     return sum(result.phase_seconds.values()) + (factor - 1) * result.phase_seconds["pass"]
 
 
-def compute_time_limit(factor: float, seconds: Iterable[float], worker_count: int) -> float:
+def compute_deadline(median_seconds: float, pending_count: int, worker_count: int) -> float:
+    """Return the time at which waiting has cost as much as the loss of the pending workers would.
+
+    It falls toward median_seconds as reports arrive (journal/tasks.md).
+    """
+    ratio = pending_count / (worker_count - pending_count)
+    return median_seconds * (1 + LATE_ROW_COST * ratio) + NOISE_SECONDS
+
+
+def compute_time_limit(seconds: Iterable[float], worker_count: int) -> float:
     """Return the time beyond which a worker is an outlier. seconds may omit the slowest workers.
 
     It grows with the spread of the times, which is large when workers queue for a resource.
@@ -41,13 +49,7 @@ def compute_time_limit(factor: float, seconds: Iterable[float], worker_count: in
     if len(ordered) < quorum:
         return math.inf
     lower, upper = ordered[quorum // 2], ordered[quorum - 1]
-    return factor * upper + 2 * (upper - lower) + NOISE_SECONDS
-
-
-def compute_final_limit(seconds: Sequence[float], worker_count: int) -> float:
-    """Return the time limit of a pass that most workers have finished, or else infinity."""
-    rest = sorted(seconds)[math.ceil(FINISHED_FRACTION * worker_count) - 1 :]
-    return FINISHED_LIMIT_FACTOR * min(rest, default=math.inf) + NOISE_SECONDS
+    return PASS_LIMIT_FACTOR * upper + 2 * (upper - lower) + NOISE_SECONDS
 
 
 class Timing:
@@ -59,7 +61,7 @@ class Timing:
         deadline_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
         self._initial_seconds = max(deadline_seconds / ROUNDS_PER_DEADLINE, min_round_seconds)
         self._round_seconds = deque[float](maxlen=5)
-        self._limits: dict[Hashable, deque[float]] = {}
+        self._pass_limits = deque[float](maxlen=2)
         self._backoff_factor = 1
 
     def get_round_seconds(self) -> float:
@@ -78,12 +80,12 @@ class Timing:
     def get_transfer_timeout(self) -> float:
         return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()
 
-    def predict_time_limit(self, attempt_kind: Hashable) -> float:
-        return max(self._limits.get(attempt_kind, [math.inf]))
+    def predict_pass_limit(self) -> float:
+        return max(self._pass_limits, default=math.inf)
 
-    def record_time_limit(self, attempt_kind: Hashable, seconds: float) -> None:
+    def record_pass_limit(self, seconds: float) -> None:
         if seconds < math.inf:
-            self._limits.setdefault(attempt_kind, deque(maxlen=2)).append(seconds)
+            self._pass_limits.append(seconds)
 
     def record_round(self, seconds: float) -> None:
         """Clipping keeps a first round that a fault delayed from inflating every timeout."""

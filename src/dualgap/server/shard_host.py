@@ -76,7 +76,7 @@ class ShardHost:
 
     async def push_update(self, request: PushUpdate) -> bool:
         staged = await self._open_attempt(request.attempt_id, request.shard)
-        return staged is not None and staged.stage_update(request.worker_id, request.payload)
+        return staged is not None and staged.stage_update(request.task_id, request.payload)
 
     async def sum_updates(self, request: SumUpdates) -> ShardReduction:
         await self._open_attempt(request.attempt_id, request.shard)

@@ -26,15 +26,15 @@ class StagedUpdates:
         self.reduction: asyncio.Task[Reduction] | None = None
         self._total: UpdateSum | None = None
         self._updates: dict[str, bytes] = {}
-        self._summed_workers: set[str] = set()
+        self._summed_ids: set[str] = set()
         self._unsummed_byte_count = 0
         self._early_sum: asyncio.Task[None] | None = None
 
-    def stage_update(self, worker_id: str, payload: bytes) -> bool:
+    def stage_update(self, task_id: str, payload: bytes) -> bool:
         """Return False if the attempt is closed. A duplicate has no effect."""
         if self.reduction is not None:
             return False
-        self._updates.setdefault(worker_id, payload)
+        self._updates.setdefault(task_id, payload)
         is_large = len(payload) >= LARGE_UPDATE_BYTES
         self._unsummed_byte_count += EARLY_SUM_BYTES if is_large else len(payload)
         if self._unsummed_byte_count >= EARLY_SUM_BYTES and self._early_sum is None:
@@ -42,7 +42,7 @@ class StagedUpdates:
         return True
 
     async def close_attempt(self, request: SumUpdates) -> ShardReduction:
-        """Add exactly the included workers' updates to the sums of base."""
+        """Add exactly the included tasks' updates to the sums of base."""
         if self.reduction is None:
             self.reduction = start_shared_task(self._reduce_updates(request))
         return (await asyncio.shield(self.reduction))[0]
@@ -55,13 +55,13 @@ class StagedUpdates:
         self._early_sum = None
 
     async def _reduce_updates(self, request: SumUpdates) -> Reduction:
-        if missing := sorted(set(request.included_workers) - self._updates.keys()):
-            raise UnavailableError(f"the update of worker {missing[0]} is not staged")
+        if missing := sorted(set(request.task_ids) - self._updates.keys()):
+            raise UnavailableError(f"the update of task {missing[0]} is not staged")
         if self._early_sum is not None:
             await self._early_sum
 
         def compute_reduction() -> Reduction:
-            sums = self.base.add_updates(self._sum_updates(set(request.included_workers)))
+            sums = self.base.add_updates(self._sum_updates(set(request.task_ids)))
             self._updates, self._total = {}, None
             reduction = self.base.reduce_updates(
                 sums, request.proximal, request.absent_fraction, request.pending
@@ -70,9 +70,9 @@ class StagedUpdates:
 
         return await run_blocking(compute_reduction)
 
-    def _sum_updates(self, worker_ids: set[str]) -> UpdateSum:
+    def _sum_updates(self, task_ids: set[str]) -> UpdateSum:
         self._total = self._total or self.base.create_update_sum()
-        for worker_id in sorted(worker_ids ^ self._summed_workers):
-            self._total.add_update(self._updates[worker_id], 1 if worker_id in worker_ids else -1)
-        self._summed_workers = worker_ids
+        for task_id in sorted(task_ids ^ self._summed_ids):
+            self._total.add_update(self._updates[task_id], 1 if task_id in task_ids else -1)
+        self._summed_ids = task_ids
         return self._total

@@ -43,7 +43,7 @@ class JobFeedback:
         return self._step.create_parameters(worker)
 
     def add_reports(self, attempt: Attempt) -> PendingSlopes | None:
-        reports = {self._workers[key]: item.report for key, item in attempt.included.items()}
+        reports = {self._workers[key]: item.report for key, item in attempt.reports.items()}
         self._next, pending = self._step.add_reports(reports)
         return pending
 

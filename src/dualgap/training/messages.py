@@ -83,9 +83,9 @@ class WorkerResult(msgspec.Struct, frozen=True, tag=True):
     """A worker has staged its update on every shard, and its new duals are durable.
 
     starting_states has (state, block ids) for the duals that it started from. staged_group is
-    None if no dual changed, as in an evaluation, which stages nothing. evaluated_block_ids are the
-    blocks that it completed, in any phase. phase_seconds covers the whole attempt, and its entry
-    "pass" is the time for completed_fraction of the selected rows.
+    None if no dual changed. An evaluation and interrupted statistics stage nothing.
+    evaluated_block_ids are the blocks that it completed, in any phase. phase_seconds covers the
+    whole task, and its entry "pass" is the time for completed_fraction of the selected rows.
     """
 
     attempt_id: AttemptId
@@ -122,6 +122,7 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     """
 
     attempt_id: AttemptId
+    task_id: str
     incarnation: str
     plan: Digest
     base: Digest
@@ -140,8 +141,28 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
         return self.phase == "evaluation"
 
 
+class RunTask(Request[WorkerResult | TransferFailure], frozen=True):
+    """Leader to worker: scan a late worker's blocks, without keeping them.
+
+    Without blocks, the worker repeats the scan of its own, which its time limit has interrupted.
+    """
+
+    attempt: RunAttempt
+    blocks: tuple[Block, ...]
+
+
+class CancelTask(Request[None], frozen=True):
+    """Leader to worker: other tasks have finished all blocks of this one."""
+
+    attempt_id: AttemptId
+    task_id: str
+
+
 class ReviseAttempt(Request[None], frozen=True):
-    """Leader to worker: change a running attempt, unless a larger revision has arrived."""
+    """Leader to worker: change a running attempt, unless a larger revision has arrived.
+
+    A RunTask has no time limit.
+    """
 
     attempt_id: AttemptId
     revision: int
@@ -150,9 +171,10 @@ class ReviseAttempt(Request[None], frozen=True):
 
 
 class ResendUpdate(Request[None], frozen=True):
-    """Leader to worker: push a finished attempt's update of one shard to the shard's new server."""
+    """Leader to worker: push a finished task's update of one shard to the shard's new server."""
 
     attempt_id: AttemptId
+    task_id: str
     shard_index: int
     address: str
 
@@ -168,7 +190,7 @@ class PullParts(Request[list[memoryview]], frozen=True, array_like=True):
 class PushUpdate(Request[bool], frozen=True, array_like=True):
     """Worker to server: stage an update. The reply is False if the attempt is closed."""
 
-    worker_id: str
+    task_id: str
     attempt_id: AttemptId
     shard: ShardReference
     payload: bytes
@@ -186,11 +208,11 @@ class PullModel(Request[list[memoryview]], frozen=True, array_like=True):
 
 
 class SumUpdates(Request[ShardReduction], frozen=True):
-    """Leader to server: close the attempt, and sum exactly the updates of included_workers."""
+    """Leader to server: close the attempt, and sum exactly the updates of task_ids."""
 
     attempt_id: AttemptId
     shard: ShardReference
-    included_workers: tuple[str, ...]
+    task_ids: tuple[str, ...]
     proximal: ProximalParameters
     absent_fraction: float = msgspec.field(name="absent_share")
     pending: PendingSlopes | None = None

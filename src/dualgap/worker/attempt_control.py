@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from dualgap.errors import InternalError, UnavailableError
@@ -20,11 +20,15 @@ class ShardUnavailableError(UnavailableError):
 
 
 class AttemptControl:
-    """Create it when request arrives. Only a clock may be called from another thread."""
+    """Create it when request arrives. Only a clock may be called from another thread.
+
+    updates are those that the task has staged, which the new server of a shard needs again.
+    """
 
     def __init__(self, request: RunAttempt, get_time: Callable[[], float]) -> None:
         self.request = request
-        self.is_superseded = False
+        self.is_cancelled = False
+        self.updates: Sequence[bytes] | None = None
         addresses = tuple(address for address, _ in request.shards)
         self._state = ReviseAttempt(request.attempt_id, 0, request.time_limit_seconds, addresses)
         self._get_time = get_time
@@ -53,7 +57,7 @@ class AttemptControl:
             seconds = max(
                 MIN_PASS_FRACTION * limit, self._start_time + limit - reserved_seconds - start_time
             )
-            return math.inf if self.is_superseded else (self._get_time() - start_time) / seconds
+            return math.inf if self.is_cancelled else (self._get_time() - start_time) / seconds
 
         return get_elapsed_fraction
 

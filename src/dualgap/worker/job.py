@@ -26,8 +26,8 @@ from dualgap.training.attempt import list_states
 from dualgap.training.manifest import Block, DualGroup
 from dualgap.training.messages import (
     LoadBlocks,
-    ResendUpdate,
     RunAttempt,
+    RunTask,
     TransferFailure,
     WorkerResult,
 )
@@ -57,7 +57,6 @@ class WorkerJob:
         self._problem = problem
         self._blocks: dict[int, Block] = {}
         self._selection = Selection([], {})
-        self._finished: tuple[RunAttempt, Sequence[bytes]] | None = None
         self._sending_seconds = 0.0
         self._preparation = TaskSet()
 
@@ -72,10 +71,16 @@ class WorkerJob:
         assert isinstance(byte_count, int)
         return byte_count
 
-    async def resend_update(self, request: ResendUpdate) -> None:
-        if self._finished is None or self._finished[0].attempt_id != request.attempt_id:
-            raise UnavailableError(f"the update of attempt {request.attempt_id} is gone")
-        await self._exchange.push_update(*self._finished, request.shard_index, request.address)
+    async def run_task(
+        self, request: RunTask, control: AttemptControl
+    ) -> WorkerResult | TransferFailure:
+        if not request.blocks:
+            return await self.run_attempt(control)
+        store, exchange = self._store.create_temporary_store(), self._exchange.copy_cache()
+        job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem, {})
+        job._blocks = {block.block_id: block for block in request.blocks}
+        with job._preparation:  # It has no next pass.
+            return await job.run_attempt(control)
 
     async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
         self._preparation.cancel_tasks()
@@ -118,9 +123,13 @@ class WorkerJob:
                     self._problem, request.parameters, payloads, selected.items, *duals
                 )
                 result = await store.run_solver(self._compute_result, control, step, timer)
+                is_complete = result.completed_count == len(block_ids)
+                has_update = request.phase == "pass" or (is_complete and not request.is_evaluation)
                 # The duals are the larger transfer, so they leave while the updates are encoded.
                 transfers: list[Awaitable[object]] = []
-                if staged := await self._stage_duals(request, step, selected, result):
+                if has_update and (
+                    staged := await self._stage_duals(request, step, selected, result)
+                ):
                     staged_group, dual_content = staged
                     put = self._blobs.put_blob(
                         dual_content, request.write_sequence, request.timeout
@@ -129,7 +138,7 @@ class WorkerJob:
                 if request.phase == "pass":
                     result = await store.run_solver(WorkerSolver.encode_updates, result)
             timer.end_phase("encode")
-            if not request.is_evaluation:
+            if has_update:
                 transfers.append(self._exchange.push_updates(control, result.updates))
                 await gather_results(transfers)
                 timer.end_phase("push")
@@ -158,7 +167,6 @@ class WorkerJob:
     def _record_result(
         self, request: RunAttempt, group: DualGroup | None, result: StepResult, timer: PhaseTimer
     ) -> None:
-        self._finished = request, result.updates
         self._sending_seconds = timer.phase_seconds["encode"] + timer.phase_seconds["push"]
         if request.phase == "pass" and group is not None:
             self._results[request.round + 1, group.state] = dataclasses.replace(result, duals=None)
@@ -226,7 +234,6 @@ class WorkerJob:
         """Return the group that would commit any new duals, and the blob that it needs."""
         # Retired blocks have the last ids.
         count = selected.current_count
-        count = count if request.phase == "pass" else min(count, result.completed_count)
         if not count or result.duals is None:
             return None
         starts = selected.starts[: count + 1]

@@ -15,7 +15,6 @@ from dualgap.runtime.concurrency import (
     await_with_check,
     gather_results,
     get_loop_time,
-    start_shared_task,
 )
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.runtime.tasks import TaskSet
@@ -23,6 +22,7 @@ from dualgap.storage.block_cache import BlockCache, MappingDisk
 from dualgap.storage.digests import Digest
 from dualgap.training.messages import (
     CacheBlocks,
+    CancelTask,
     ListCachedBlocks,
     LoadBlocks,
     LoadReport,
@@ -30,15 +30,16 @@ from dualgap.training.messages import (
     ResendUpdate,
     ReviseAttempt,
     RunAttempt,
+    RunTask,
     TransferFailure,
     WorkerResult,
 )
-from dualgap.worker.attempt_control import AttemptControl
 from dualgap.worker.free_memory import trim_heap
 from dualgap.worker.job import RecentResults, WorkerJob
 from dualgap.worker.operations import add_operation_handlers
 from dualgap.worker.row_store import READ_TIMEOUT, RowStore
 from dualgap.worker.shard_exchange import ShardExchange
+from dualgap.worker.tasks import WorkerTasks
 
 # An idle worker keeps its rows in memory for this long, which covers retraining every few hours.
 ROW_RETENTION_SECONDS = 12 * 3600.0
@@ -68,16 +69,16 @@ class Worker:
         self._use_time = 0.0
         self._load_start_times: list[float] = []
         self._load_id: AttemptId = (0, 0)
-        self._attempt_id: AttemptId = (0, 0)
-        self._attempt: asyncio.Task[WorkerResult | TransferFailure] | None = None
-        self._control: AttemptControl | None = None
+        self._attempt = WorkerTasks(context)
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(PreloadBlocks, self._preload_blocks)
         context.router.add_handler(CacheBlocks, self._cache_blocks)
         context.router.add_handler(ListCachedBlocks, self._list_cached_blocks)
         context.router.add_handler(RunAttempt, self._run_attempt)
-        context.router.add_handler(ReviseAttempt, self._revise_attempt)
-        context.router.add_handler(ResendUpdate, self._resend_update)
+        context.router.add_handler(RunTask, self._run_task)
+        context.router.add_handler(CancelTask, self._attempt.cancel_task)
+        context.router.add_handler(ReviseAttempt, self._attempt.revise_attempt)
+        context.router.add_handler(ResendUpdate, self._attempt.resend_update)
         add_operation_handlers(context, self._link, self._block_cache)
 
     async def run(self) -> None:
@@ -107,6 +108,7 @@ class Worker:
         while True:
             await self._link.wait_until_idle()
             self._job, self._results = None, {}
+            self._attempt.cancel_tasks()
             if self._store.blocks and get_loop_time() - self._use_time >= self._retention_seconds:
                 self._exchange = ShardExchange(self._context)
                 await self._discard_rows(lambda _: True)
@@ -141,7 +143,7 @@ class Worker:
                 if request.attempt_id < self._load_id:
                     raise UnavailableError(f"load {request.attempt_id} belongs to an earlier job")
                 self._job, keys = None, {block.key for block in request.blocks}
-                self._cancel_attempt()
+                self._attempt.cancel_tasks()
                 await self._store.release_blocks(
                     lambda key: key not in keys, request.problem.dense_features
                 )
@@ -187,34 +189,15 @@ class Worker:
     async def _list_cached_blocks(self, request: ListCachedBlocks) -> bytes:
         return np.array(self._block_cache.list_keys(), np.uint64).tobytes()
 
-    async def _revise_attempt(self, request: ReviseAttempt) -> None:
-        if self._control is not None:
-            self._control.revise_attempt(request)
-
-    async def _resend_update(self, request: ResendUpdate) -> None:
-        if self._job is None:
-            raise UnavailableError(f"worker {self._context.node_id} has not loaded this job")
-        await self._job.resend_update(request)
-
-    def _cancel_attempt(self) -> None:
-        if self._attempt is not None and self._control is not None:
-            self._attempt.cancel()
-            self._control.is_superseded = True
-
     async def _run_attempt(self, request: RunAttempt) -> WorkerResult | TransferFailure:
-        """Run each attempt at most once, so that all its staged slices belong to one update."""
+        return await self._run_task(RunTask(request, ()))
+
+    async def _run_task(self, request: RunTask) -> WorkerResult | TransferFailure:
         self._link.record_work()
-        job, self._use_time = self._job, get_loop_time()
-        if request.incarnation != self._context.incarnation or not job or job.plan != request.plan:
+        job, attempt, self._use_time = self._job, request.attempt, get_loop_time()
+        if attempt.incarnation != self._context.incarnation or not job or job.plan != attempt.plan:
             raise UnavailableError(f"worker {self._context.node_id} has not loaded this job")
-        if request.attempt_id > self._attempt_id:
-            self._cancel_attempt()
-            self._attempt_id = request.attempt_id
-            self._control = AttemptControl(request, self._context.get_monotonic_time)
-            run_attempt = partial(job.run_attempt, self._control)
-            self._attempt = start_shared_task(self._link.run_with_current_servers(run_attempt))
-        if request.attempt_id == self._attempt_id and (attempt := self._attempt) is not None:
-            await asyncio.wait([attempt])
-            if not attempt.cancelled():
-                return attempt.result()
-        raise UnavailableError(f"attempt {request.attempt_id} was superseded by {self._attempt_id}")
+        run = self._link.run_with_current_servers
+        return await self._attempt.run_task(
+            attempt, lambda control: run(partial(job.run_task, request, control))
+        )

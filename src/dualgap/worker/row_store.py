@@ -1,6 +1,7 @@
 """A worker's rows and duals in memory, by Block.key. All of it is a cache of stored state."""
 
 import asyncio
+import dataclasses
 import logging
 import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -66,6 +67,16 @@ class RowStore:
         self._block_cache = block_cache
         self._load_lock = asyncio.Lock()
         self._duals: dict[Digest | None, list[DualArray]] = {}
+
+    def create_temporary_store(self) -> "RowStore":
+        """Return an empty store with the same layout and threads, and the remaining memory."""
+        context = self._context
+        if available := context.memory_byte_count:
+            remaining = max(1, available - self._estimate_bytes(list(self.blocks.values())))
+            context = dataclasses.replace(context, memory_byte_count=remaining)
+        store = RowStore(context, self._blobs, self._block_cache)
+        store.threads, store.dense_features = self.threads, self.dense_features
+        return store
 
     def has_blocks(self, selected: Selection) -> bool:
         """blocks is only ever replaced, so an earlier result holds until then."""

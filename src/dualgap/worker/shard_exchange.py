@@ -20,6 +20,7 @@ from dualgap.training.messages import (
     RunAttempt,
     ShardReference,
 )
+from dualgap.transport.calls import Network
 from dualgap.worker.attempt_control import AttemptControl
 
 
@@ -36,6 +37,12 @@ class ShardExchange:
         # By the plan and the round that they are for, and by server address and shard index.
         self._prefetches: dict[Hashable, asyncio.Task[list[memoryview]]] = {}
         self._byte_count = 0
+
+    def copy_cache(self) -> "ShardExchange":
+        """Return an exchange with the same payloads, whose pulls cancel no prefetch of this one."""
+        exchange = ShardExchange(self._context)
+        exchange._payloads = dict(self._payloads)
+        return exchange
 
     async def pull_model(self, control: AttemptControl) -> tuple[list[ModelPayloads], int]:
         """Return the payloads of each shard, and the bytes that arrived since the last call."""
@@ -92,20 +99,20 @@ class ShardExchange:
         ]
 
     async def push_updates(self, control: AttemptControl, updates: Sequence[bytes]) -> None:
-        async def push_update(index: int) -> bool:
-            push = partial(self.push_update, control.request, updates, index)
+        async def push_slice(index: int) -> bool:
+            push = partial(push_update, self._context.network, control.request, updates, index)
             return await control.call_shard(index, push)
 
-        if not all(await gather_results(map(push_update, range(len(updates))))):
+        if not all(await gather_results(map(push_slice, range(len(updates))))):
             raise UnavailableError(f"attempt {control.request.attempt_id} is closed")
+        control.updates = updates
 
-    async def push_update(
-        self, request: RunAttempt, updates: Sequence[bytes], index: int, address: str
-    ) -> bool:
-        call = PushUpdate(
-            self._context.node_id, request.attempt_id, request.shards[index][1], updates[index]
-        )
-        return await self._context.network.call(address, call, request.timeout)
+
+async def push_update(
+    network: Network, request: RunAttempt, updates: Sequence[bytes], index: int, address: str
+) -> bool:
+    call = PushUpdate(request.task_id, request.attempt_id, request.shards[index][1], updates[index])
+    return await network.call(address, call, request.timeout)
 
 
 def _list_keys(shard: ShardReference) -> list[Hashable]:

@@ -10,7 +10,6 @@ from dualgap.protocol.records import JobOptions
 from dualgap.scheduling.throughput import IDLE_ROUNDS
 from dualgap.training.messages import ResendUpdate, RunAttempt
 from dualgap.worker.job import WorkerJob
-from tests.simulation.loop import ProcessLoop
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
@@ -85,9 +84,6 @@ def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch)
 
     async def run_jobs():
         await experiment.run_job("first")
-        (request, ready), *_ = experiment.list_attempts("worker-0")
-        assert request.phase == "statistics"
-        assert 0 < len(ready.evaluated_block_ids) < len(request.groups[0].block_ids)
         rounds = await experiment.run_job("second", gap=0.05)
         assert [record.included_workers for record in rounds[:2]] == [WORKER_COUNT - 1] * 2
 
@@ -112,71 +108,6 @@ def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experimen
     experiment.slow_down_worker(lambda round_count: round_count == 3)
     experiment.simulation.run_scenario(run_job)
     assert not experiment.evicted_ids
-
-
-class KnownDelayError(Exception):
-    """The only failure that an xfail accepts, so that it hides no violation."""
-
-
-def run_straggler_evaluation(factor, seed=0):
-    """Slow down worker-0 in a job's last evaluation. Return whether it was "awaited", was
-    "interrupted" by its time limit, or was "omitted" by an attempt that closed before its report.
-    """
-    outcomes = []
-
-    async def run_jobs():
-        last_round = len(await experiment.run_job("first"))
-        experiment.slow_down_worker(lambda round_count: round_count >= last_round, factor)
-        await experiment.run_job("second")
-        request, ready = experiment.list_attempts("worker-0")[-1]
-        requests = [call for _, call, _ in experiment.calls if isinstance(call, RunAttempt)]
-        assert requests[-1].phase == "evaluation"
-        if request.phase == "evaluation":
-            outcomes.append("interrupted" if ready.completed_fraction < 1 else "awaited")
-        else:
-            request = next(call for call in requests if call.round == requests[-1].round)
-            outcomes.append("omitted")
-        assert requests[-1].attempt_id > request.attempt_id or outcomes[0] == "awaited"
-
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        experiment = Experiment(monkeypatch, seed)
-        experiment.simulation.run_scenario(run_jobs)
-    return outcomes[0]
-
-
-def test_certificate_does_not_wait_for_a_straggler(monkeypatch):
-    def draw_at_least_lower_quartile(loop):
-        """A slow worker's duration is uniform from 0, and a short one precedes the time limit."""
-        quartile_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 4
-        return max(draw_seconds(loop), quartile_seconds if loop.slowdown_factor > 1 else 0)
-
-    draw_seconds = ProcessLoop._draw_blocking_seconds
-    monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_at_least_lower_quartile)
-    outcomes = [run_straggler_evaluation(60, seed) for seed in range(48)]
-    assert outcomes == ["interrupted"] * 48
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownDelayError,
-    reason="a straggler may delay an evaluation by up to one round before it is interrupted",
-)
-def test_certificate_never_waits_for_a_moderate_straggler():
-    for seed in range(50):
-        if run_straggler_evaluation(25, seed) != "interrupted":
-            raise KnownDelayError(f"the evaluation waited for the straggler with {seed=}")
-
-
-@pytest.mark.parametrize("factor", [25, 60])
-def test_certificate_does_not_wait_beyond_the_time_limit(monkeypatch, factor):
-    def draw_mean_if_slow(loop):
-        """After a short random duration, the straggler's pass would precede its time limit."""
-        mean_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 2
-        return mean_seconds if loop.slowdown_factor > 1 else draw_seconds(loop)
-
-    draw_seconds = ProcessLoop._draw_blocking_seconds
-    monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
-    assert run_straggler_evaluation(factor) == "interrupted"
 
 
 def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
@@ -300,17 +231,3 @@ def test_new_leader_knows_the_slow_worker(experiment):
         lambda source, target, name: 5.0 * ((target, name) == ("worker-0", "RunAttempt"))
     )
     experiment.simulation.run_scenario(run_jobs)
-
-
-def test_others_load_the_blocks_of_a_silent_worker_while_the_attempt_waits(experiment):
-    async def run_job():
-        rounds = await experiment.run_job("job", gap=0.05)
-        assert rounds[0].included_workers == WORKER_COUNT - 1
-        assert rounds[1].phase_seconds["assign"] < 0.01
-
-    def delay_message(source, target, name):
-        is_silent = (target, name) == ("worker-0", "RunAttempt")
-        return 5.0 if is_silent else 0.3 * (name == "LoadBlocks")
-
-    experiment.cluster.bus.rules.append(delay_message)
-    experiment.simulation.run_scenario(run_job)

@@ -250,15 +250,8 @@ class JobRunner:
         base = self.workers.manifest
         attempt_id, parameters = attempt.request.attempt_id, attempt.request.parameters
         included = tuple(sorted(attempt.included))
-        results = [attempt.included[worker_id] for worker_id in included]
-        reports, pending_ids = [result.report for result in results], set[int]()
-        if parameters.is_statistics:
-            pending_ids = set(
-                range(len(self._table))
-                if base.pending_block_ids is None
-                else base.pending_block_ids
-            )
-            pending_ids.difference_update(*(result.evaluated_block_ids for result in results))
+        results = [attempt.included[task_id] for task_id in included]
+        reports = [result.report for result in results]
         absent_fraction = compute_absent_fraction(self._problem, parameters, reports)
         slopes = self._feedback.add_reports(attempt)
         reductions = await self._shards.call_shards(
@@ -274,7 +267,7 @@ class JobRunner:
             parameters,
             reports,
             reductions,
-            not pending_ids,
+            True,
             slopes,
         )
         timer.end_phase("sum")
@@ -289,7 +282,7 @@ class JobRunner:
         groups = replace_groups(
             base.groups, [result.staged_group for result in results if result.staged_group]
         )
-        if parameters.is_statistics and not pending_ids:
+        if parameters.is_statistics:
             groups = self._table.remove_retired_blocks(groups)
         state = complete_step(self._problem, decision, [shard.summary for shard in stored])
         manifest = replace(
@@ -297,7 +290,7 @@ class JobRunner:
             groups=groups,
             shards=tuple(shard.parts for shard in stored),
             included_workers=included,
-            pending_block_ids=tuple(sorted(pending_ids)) or None,
+            pending_block_ids=None,
         )
         self._feedback.record_step(manifest, [shard.slope_terms for shard in stored])
         return manifest
@@ -326,7 +319,8 @@ class JobRunner:
         timer: PhaseTimer,
     ) -> None:
         options, context, base = self.job.options, self._term.context, self.job.head
-        records, results = [EncodedRecord.create(manifest)], attempt.included if attempt else {}
+        records, results = [EncodedRecord.create(manifest)], attempt.reports if attempt else {}
+        worker_count = attempt.count_included_workers() if attempt else 0
         deadline_seconds = (
             attempt.deadline_seconds if attempt else self._timing.get_deadline_seconds()
         )
@@ -343,7 +337,7 @@ class JobRunner:
                 manifest=head,
                 target_gap=self._problem.target_gap,
                 round_deadline_seconds=deadline_seconds,
-                included_workers=len(reports),
+                included_workers=worker_count,
                 committed_at=context.get_wall_time(),
                 weights=records[1].digest,
             )
@@ -352,7 +346,7 @@ class JobRunner:
             elapsed_seconds=self._term.get_elapsed_seconds(self.job),
             sent_byte_count=self._count_sent_bytes(),
             deadline_seconds=deadline_seconds,
-            included_workers=len(reports),
+            included_workers=worker_count,
             phase_seconds=measurements.compute_median_phases(reports) | timer.phase_seconds,
             traffic=measurements.sum_traffic(reports),
             slowest_workers=measurements.find_slowest_workers(results),
@@ -370,7 +364,7 @@ class JobRunner:
         timer.end_phase("commit")
         self._commit_seconds = timer.phase_seconds["commit"]
         logger.info(
-            "round_committed job=%s round=%d workers=%d", options.job_id, record.round, len(reports)
+            "round_committed job=%s round=%d workers=%d", options.job_id, record.round, worker_count
         )
         self.workers.record_commit(manifest)
         self._start_from(manifest)

@@ -131,9 +131,15 @@ class ShardPool:
     ) -> Reply:
         context, server, shard = self._term.context, self._servers[index], self._references[index]
         if index in self._moved_indices:
-            resend = ResendUpdate(attempt.request.attempt_id, index, server.address)
-            workers = (self._term.membership.members[key].identity for key in attempt.included)
-            await gather_results(self._call_node(worker, resend, server) for worker in workers)
+            members, attempt_id = self._term.membership.members, attempt.request.attempt_id
+            await gather_results(
+                self._call_node(
+                    members[attempt.tasks[task_id].worker_id].identity,
+                    ResendUpdate(attempt_id, task_id, index, server.address),
+                    server,
+                )
+                for task_id in attempt.included
+            )
             for create_earlier_request in self._earlier_calls:
                 await self._call_node(server, create_earlier_request(shard), server)
             if self._servers[index] is server:

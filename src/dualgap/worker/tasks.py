@@ -1,0 +1,89 @@
+"""A worker's tasks in the leader's newest attempt."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from dualgap.errors import UnavailableError
+from dualgap.membership.heartbeats import AttemptId
+from dualgap.node.context import NodeContext
+from dualgap.runtime.concurrency import start_shared_task
+from dualgap.training.messages import (
+    CancelTask,
+    ResendUpdate,
+    ReviseAttempt,
+    RunAttempt,
+    TransferFailure,
+    WorkerResult,
+)
+from dualgap.worker.attempt_control import AttemptControl
+from dualgap.worker.shard_exchange import push_update
+
+Reply = WorkerResult | TransferFailure
+
+
+class _RunningTask(NamedTuple):
+    control: AttemptControl
+    reply: asyncio.Task[Reply]
+
+    def cancel(self) -> None:
+        self.reply.cancel()
+        self.control.is_cancelled = True
+
+
+class WorkerTasks:
+    """Runs each task at most once, so that all its staged slices belong to one update.
+
+    The tasks of an attempt run in the order of their arrival, because each uses all threads.
+    """
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._attempt_id: AttemptId = (0, 0)
+        self._tasks: dict[str, _RunningTask] = {}
+        self._lock = asyncio.Lock()
+
+    async def run_task(
+        self, request: RunAttempt, compute_reply: Callable[[AttemptControl], Awaitable[Reply]]
+    ) -> Reply:
+        async def run_in_turn(control: AttemptControl, lock: asyncio.Lock) -> Reply:
+            async with lock:
+                return await compute_reply(control)
+
+        if request.attempt_id > self._attempt_id:
+            self.cancel_tasks()
+            self._attempt_id, self._tasks, self._lock = request.attempt_id, {}, asyncio.Lock()
+        if request.attempt_id == self._attempt_id:
+            if request.task_id not in self._tasks:
+                control = AttemptControl(request, self._context.get_monotonic_time)
+                reply = start_shared_task(run_in_turn(control, self._lock))
+                self._tasks[request.task_id] = _RunningTask(control, reply)
+            await asyncio.wait([reply := self._tasks[request.task_id].reply])
+            if not reply.cancelled():
+                return reply.result()
+        raise UnavailableError(f"attempt {request.attempt_id} was cancelled or superseded")
+
+    def cancel_tasks(self) -> None:
+        """Also release their updates. Their ids remain in use until the next attempt."""
+        for task in self._tasks.values():
+            task.cancel()
+            task.control.updates = None
+
+    async def cancel_task(self, request: CancelTask) -> None:
+        if request.attempt_id == self._attempt_id and request.task_id in self._tasks:
+            self._tasks[request.task_id].cancel()
+
+    async def revise_attempt(self, request: ReviseAttempt) -> None:
+        unlimited = replace(request, time_limit_seconds=math.inf)
+        for task_id, task in self._tasks.items():
+            task.control.revise_attempt(request if task_id == self._context.node_id else unlimited)
+
+    async def resend_update(self, request: ResendUpdate) -> None:
+        task = self._tasks.get(request.task_id) if request.attempt_id == self._attempt_id else None
+        if task is None or (updates := task.control.updates) is None:
+            raise UnavailableError(f"the update of attempt {request.attempt_id} is gone")
+        index, network = request.shard_index, self._context.network
+        await push_update(network, task.control.request, updates, index, request.address)
