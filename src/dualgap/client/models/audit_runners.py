@@ -27,9 +27,7 @@ from dualgap.runtime.parallel import count_cores
 from dualgap.runtime.retries import is_retryable
 from dualgap.solver.certificate.audit import RowAudit, ShardAudit
 from dualgap.storage.digests import Digest
-from dualgap.storage.stored_blocks import (
-    BlockReader,
-)
+from dualgap.storage.stored_blocks import BlockReader
 from dualgap.training.manifest import Manifest
 from dualgap.transport.calls import Reply, Request
 
