@@ -1,17 +1,21 @@
 """Converts arbitrary CSR arrays to Rows. All input passes through this validation."""
 
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from dualgap.errors import InvalidRowError
 from dualgap.rows.labels import validate_labels
-from dualgap.rows.sparse_rows import Rows
-from dualgap.runtime.kernels import compile_lazy_kernel
+from dualgap.rows.sparse_rows import Rows, select_rows
+from dualgap.runtime.fork_locks import delay_forks_during_first_call
 from dualgap.schema.limits import MAX_FEATURE_COUNT, MAX_MAGNITUDE, MAX_ROW_NONZERO_COUNT
 
-MAX_RANK_SORT_LENGTH = 128
+if TYPE_CHECKING:
+    from dualgap.rows.entry_kernels import Entries
+
+# The labels, the row weights and the base margins.
+Targets = tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.float64] | None]
 NUMBER_RANGE = -MAX_MAGNITUDE, MAX_MAGNITUDE
 
 
@@ -31,27 +35,49 @@ def normalize_rows(
     """
     offsets, indices = _view_as(offsets, np.int64), _view_as(indices, np.int32)
     values = _view_as(values, np.float32 if values.dtype == np.float32 else np.float64)
-    labels = np.asarray(labels, np.float64) + 0.0  # Copies, and replaces -0.0 by 0.0.
+    targets = convert_targets(labels, weights, base_margins)
+    validate_values(offsets, values)
+    max_length = find_max_length(offsets)
+    entries, duplicate_count = _merge_entries(offsets, indices, values, max_length)
+    return create_rows(entries, targets, class_labels), duplicate_count
+
+
+def convert_targets(
+    labels: NDArray[Any], weights: NDArray[Any] | None, base_margins: NDArray[Any] | None
+) -> Targets:
+    """Return validated copies."""
+    labels = np.asarray(labels, np.float64) + 0.0  # Replaces -0.0 by 0.0.
     weights = np.ones(len(labels)) if weights is None else np.array(weights, np.float64)
+    _validate_range("label", labels, *NUMBER_RANGE)
+    _validate_range("row weight", weights, 0, MAX_MAGNITUDE)
     if base_margins is not None:
         base_margins = np.asarray(base_margins, np.float64) + 0.0
-    _validate_entries(offsets, values, labels, weights, base_margins)
-    if class_labels is not None:
-        validate_labels(class_labels, labels, weights)
+        _validate_range("offset", base_margins, *NUMBER_RANGE)
+    return labels, weights, base_margins
 
-    entry_count = len(indices)
-    if not _is_sorted(offsets, indices):
-        offsets, indices, values = _sum_duplicates(offsets, indices, _view_as(values, np.float64))
-    duplicate_count = entry_count - len(indices)
-    if not weights.all():
-        is_retained, lengths = weights > 0, np.diff(offsets)
-        entries = is_retained.repeat(lengths)
-        offsets = np.append(0, lengths[is_retained].cumsum())
-        indices, values = indices[entries], values[entries]
-        labels, weights = labels[is_retained], weights[is_retained]
-        base_margins = None if base_margins is None else base_margins[is_retained]
-    rows = Rows(*_split_entries(offsets, indices, values), labels, weights, base_margins)
-    return rows, duplicate_count
+
+def validate_values(offsets: NDArray[np.int64], values: NDArray[Any]) -> None:
+    try:
+        _validate_range("feature value", values, *NUMBER_RANGE)
+    except InvalidRowError as error:  # Its row_index counts entries.
+        raise InvalidRowError(str(error), find_row(offsets, error.row_index)) from None
+
+
+def find_max_length(offsets: NDArray[np.int64]) -> int:
+    """Raise InvalidRowError for a row with too many entries."""
+    lengths = np.diff(offsets)
+    _validate_range("entry count", lengths, 0, MAX_ROW_NONZERO_COUNT)
+    return int(lengths.max(initial=0))
+
+
+def create_rows(
+    entries: "Entries", targets: Targets, class_labels: tuple[float, float] | None
+) -> Rows:
+    """Drop the rows of weight 0."""
+    rows = Rows(*entries.truncate(), *targets)
+    if class_labels is not None:
+        validate_labels(class_labels, rows.labels, rows.weights)
+    return rows if rows.weights.all() else select_rows(rows, rows.weights > 0)
 
 
 def find_row(offsets: NDArray[Any], entry: int) -> int:
@@ -75,90 +101,22 @@ def _view_as(array: NDArray[Any], dtype: DTypeLike) -> NDArray[Any]:
     return view
 
 
-def _validate_entries(
-    offsets: NDArray[np.int64],
-    values: NDArray[np.floating],
-    labels: NDArray[np.float64],
-    weights: NDArray[np.float64],
-    base_margins: NDArray[np.float64] | None,
-) -> None:
-    for name, numbers, minimum, maximum in (
-        ("label", labels, *NUMBER_RANGE),
-        ("row weight", weights, 0, MAX_MAGNITUDE),
-        ("offset", labels[:0] if base_margins is None else base_margins, *NUMBER_RANGE),
-        ("feature value", values, *NUMBER_RANGE),
-        ("entry count", np.diff(offsets), 0, MAX_ROW_NONZERO_COUNT),
-    ):
-        position = find_out_of_range(numbers, minimum, maximum)
-        if position is not None:
-            number = "NaN" if np.isnan(numbers[position]) else numbers[position]
-            raise InvalidRowError(
-                f"{name} {number} is not a finite number in [{minimum}, {maximum}]",
-                find_row(offsets, position) if numbers is values else position,
-            )
+def _validate_range(name: str, numbers: NDArray[Any], minimum: float, maximum: float) -> None:
+    if (position := find_out_of_range(numbers, minimum, maximum)) is not None:
+        number = "NaN" if np.isnan(numbers[position]) else numbers[position]
+        raise InvalidRowError(
+            f"{name} {number} is not a finite number in [{minimum}, {maximum}]", position
+        )
 
 
-def _is_sorted(offsets: NDArray[np.int64], indices: NDArray[np.int32]) -> bool:
-    is_inversion = np.empty(len(indices) + 1, bool)
-    np.greater_equal(indices[:-1], indices[1:], out=is_inversion[1:-1])
-    is_inversion[offsets] = False
-    return not is_inversion.any()
+@delay_forks_during_first_call
+def _merge_entries(
+    offsets: NDArray[np.int64], indices: NDArray[np.int32], values: NDArray[Any], max_length: int
+) -> tuple["Entries", int]:
+    from dualgap.rows.entry_kernels import Entries, merge_rows  # Imports Numba.
 
-
-@compile_lazy_kernel
-def _sum_duplicates(
-    offsets: NDArray[np.int64], indices: NDArray[np.int32], values: NDArray[np.float64]
-) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:
-    """Return CSR arrays whose indices strictly ascend within each row."""
-    output_offsets = np.zeros(len(offsets), np.int64)
-    output_indices = np.empty(len(indices), np.int32)
-    output_values = np.empty(len(values), np.float64)
-    keys = np.empty(MAX_RANK_SORT_LENGTH, np.int64)
-    order = np.empty(MAX_RANK_SORT_LENGTH, np.int64)
-    count = 0
-    for row in range(len(offsets) - 1):
-        start, length = offsets[row], offsets[row + 1] - offsets[row]
-        if length <= MAX_RANK_SORT_LENGTH:
-            # Counting smaller keys is quadratic, but vectorized and free of branch mispredictions.
-            padded_length = (length + 15) & -16
-            for entry in range(length):
-                keys[entry] = np.int64(indices[start + entry]) * MAX_RANK_SORT_LENGTH + entry
-            for entry in range(length, padded_length):
-                keys[entry] = 1 << 62
-            for entry in range(length):
-                rank = 0
-                for other in range(padded_length):
-                    rank += keys[other] < keys[entry]
-                order[rank] = entry
-        else:
-            order = np.argsort(indices[start : start + length], kind="mergesort")
-        previous_index = -1
-        for rank in range(length):
-            entry = start + order[rank]
-            if indices[entry] == previous_index:
-                output_values[count - 1] += values[entry]
-            else:
-                previous_index = indices[entry]
-                output_indices[count] = previous_index
-                output_values[count] = values[entry]
-                count += 1
-        output_offsets[row + 1] = count
-    return output_offsets, output_indices[:count], output_values[:count]
-
-
-def _split_entries(
-    offsets: NDArray[np.int64], indices: NDArray[np.int32], values: NDArray[np.floating]
-) -> tuple[NDArray[Any], NDArray[Any], NDArray[Any], NDArray[Any], NDArray[Any]]:
-    """Return the first five fields of Rows, as new arrays."""
-    is_binary = values == 1
-    entries = np.flatnonzero(~is_binary)
-    valued_offsets = entries.searchsorted(offsets)
-    binary_offsets = offsets - valued_offsets
-    values = values.take(entries).astype(np.float64, copy=False)
-    if not (is_nonzero := values != 0).all():
-        entries, values = entries[is_nonzero], values[is_nonzero]
-        valued_offsets = entries.searchsorted(offsets)
-    return binary_offsets, indices[is_binary], valued_offsets, indices.take(entries), values
+    entries = Entries.allocate(len(offsets) - 1, len(indices))
+    return entries, merge_rows(offsets, indices, values, max_length, entries)
 
 
 def merge_entries(rows: Rows) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:

@@ -16,10 +16,9 @@ from dualgap.errors import InvalidInputError
 from dualgap.formats.tables.cells import CONVERSION_ERRORS
 from dualgap.formats.tables.columns import get_hashing
 from dualgap.formats.tables.hashing import hash_categories
-from dualgap.formats.tables.hashing_kernels import Keys, cross_keys, load_hashing_kernels
+from dualgap.formats.tables.hashing_kernels import Flags, Keys, cross_keys, load_hashing_kernels
 from dualgap.formats.tables.python_cells import encode_cell
 from dualgap.model.linear_model import Model
-from dualgap.model.weight_codes import Floats
 from dualgap.scoring.row_scoring import (
     RowLayout,
     convert_margin,
@@ -62,8 +61,8 @@ def load_batch_kernels(model: Model) -> None:
 
 def _predict_flat_rows(rows: Sequence[Row], layout: RowLayout, model: Model) -> list[float]:
     hashing, row_count = get_hashing(model.metadata.specification), len(rows)
-    # Each column's keys, and the value 1, or 0 for a missing cell.
-    columns: dict[str, tuple[Keys, Floats]] = {}
+    # Each column's keys, and False for a missing cell.
+    columns: dict[str, tuple[Keys, Flags]] = {}
     for column_type in {column[2] for column in layout.categories}:
         names, row_keys, _, seeds = zip(
             *(column for column in layout.categories if column[2] == column_type), strict=True
@@ -90,7 +89,7 @@ def _predict_flat_rows(rows: Sequence[Row], layout: RowLayout, model: Model) -> 
     ]
 
 
-def _hash_cells(cells: list[Any], column_type: str, seeds: Keys) -> tuple[Keys, Floats]:
+def _hash_cells(cells: list[Any], column_type: str, seeds: Keys) -> tuple[Keys, Flags]:
     if set(map(type, cells)) - {type(None)} in ({str}, {int}, {bool}):
         with contextlib.suppress(*CONVERSION_ERRORS):  # An integer may exceed 64 bits.
             return hash_categories(pa.array(cells), "", column_type, seeds)

@@ -70,6 +70,20 @@ def _format_uuids(cells: Any) -> Any:
     return pc.if_else(cells.is_valid(), texts, None).cast(pa.large_string())
 
 
+def view_buffer(cells: Any, index: int, dtype: Any) -> NDArray[Any]:
+    """The result is read-only, because Numba would compile a kernel again for a writable one."""
+    content = memoryview(cells.buffers()[index] or b"").toreadonly()
+    return np.frombuffer(content, dtype, len(content) // np.dtype(dtype).itemsize)
+
+
+def view_contents(cells: Any) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
+    """Return the offsets and the bytes of an array of large strings or large binary cells."""
+    offsets = view_buffer(cells, 1, np.int64)[cells.offset : cells.offset + len(cells) + 1]
+    return offsets if len(cells) else np.frombuffer(bytes(8), np.int64), view_buffer(
+        cells, 2, np.uint8
+    )
+
+
 def get_container(cell_type: Any) -> str | None:
     if pa.types.is_map(cell_type):
         return "map"

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.formats.tables.arrow_types import decode_cells
 from dualgap.formats.text import quote_text
-from dualgap.runtime.kernels import compile_lazy_kernel
 from dualgap.schema.column_types import BOOLEAN_NUMBERS, MISSING_NUMBERS
 
 CONVERSION_ERRORS = (TypeError, ValueError, OverflowError, pa.ArrowNotImplementedError)
@@ -93,25 +92,3 @@ def _find_cast_failure(cells: Any, target_type: Any) -> int:
         except pa.ArrowInvalid:
             stop = middle
     return start
-
-
-@compile_lazy_kernel
-def compute_portable_log1p(numbers: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return ln(1 + numbers) for numbers >= 0, with the same bits on every machine.
-
-    The digest of rows must not depend on the CPU, so only correctly rounded operations occur.
-    With 1 + x = m * 2^e and s = (m - 1) / (m + 1), ln(m) = 2 * (s + s^3 / 3 + s^5 / 5 + ...).
-    """
-    sums = numbers + 1
-    # Subtracting the bits of sqrt(1/2) gives the exponent that puts m in [sqrt(1/2), sqrt(2)).
-    exponents = (sums.view(np.int64) - 0x3FE6A09E667F3BCD) >> 52
-    mantissas = (sums.view(np.int64) - (exponents << 52)).view(np.float64)
-    for index, number in enumerate(numbers):
-        ratio = (mantissas[index] - 1) / (mantissas[index] + 1)
-        series = 0.0
-        for power in range(21, 1, -2):
-            series = (series + 1 / power) * (ratio * ratio)
-        rounding_error = (number - (sums[index] - 1)) / sums[index]  # NaN for infinity.
-        logarithm = 2 * ratio + (2 * ratio * series + rounding_error)
-        sums[index] = exponents[index] * 0.6931471805599453 + logarithm
-    return sums

@@ -1,5 +1,6 @@
 """Feature hashing of table columns. docs/hashing.md defines it and lists test vectors."""
 
+import contextlib
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -9,18 +10,37 @@ from numpy.typing import NDArray
 from xxhash import xxh64_intdigest
 
 from dualgap.errors import InvalidInputError, InvalidRowError
-from dualgap.formats.tables.arrow_types import decode_cells, get_container, split_container
+from dualgap.formats.tables.arrow_types import (
+    decode_cells,
+    get_container,
+    split_container,
+    view_buffer,
+    view_contents,
+)
 from dualgap.formats.tables.category_bytes import encode_cells, get_scalar_type
 from dualgap.formats.tables.cells import (
-    compute_portable_log1p,
     convert_numbers,
     convert_required_numbers,
 )
-from dualgap.formats.tables.hashing_kernels import cross_keys, hash_cells, interleave_fields
-from dualgap.formats.tables.python_cells import list_features, validate_cross_size
+from dualgap.formats.tables.field_merging import Field, merge_fields
+from dualgap.formats.tables.hashing_kernels import (
+    Flags,
+    Keys,
+    Offsets,
+    compute_signed_log1p,
+    cross_keys,
+    hash_cells,
+    hash_integers,
+)
+from dualgap.formats.tables.python_cells import INTEGER_TYPES, list_features, validate_cross_size
 from dualgap.formats.text import quote_text
 from dualgap.migrations.hashing.tables import hash_legacy_columns
-from dualgap.rows.normalization import find_row, normalize_rows
+from dualgap.rows.normalization import (
+    convert_targets,
+    create_rows,
+    find_row,
+    normalize_rows,
+)
 from dualgap.rows.sparse_rows import Rows
 from dualgap.schema.column_types import nest_type, split_type
 from dualgap.schema.limits import MAX_CROSS_FEATURE_COUNT
@@ -32,14 +52,6 @@ class ObjectColumn(NamedTuple):
 
     cells: Sequence[Any]
     path: str = ""
-
-
-class _Features(NamedTuple):
-    """The features of one column or cross, as CSR arrays. A missing cell may have the value 0."""
-
-    offsets: NDArray[np.int64]
-    keys: NDArray[np.uint64]
-    values: NDArray[np.float64]
 
 
 def hash_columns(
@@ -57,27 +69,33 @@ def hash_columns(
         base_margins = convert_required_numbers(columns[name], name, has_decimal_comma)
     if hashing.version < FIRST_TYPED_VERSION:
         entries = hash_legacy_columns(columns, hashing, len(labels), has_decimal_comma)
-    else:
-        fields = [field for _, field in hash_fields(columns, specification, has_decimal_comma)]
-        entries = _merge_fields(fields, len(labels), hashing.modulus)
-    return normalize_rows(*entries, labels, weights, class_labels, base_margins)[0]
+        return normalize_rows(*entries, labels, weights, class_labels, base_margins)[0]
+    fields = [field for _, field in hash_fields(columns, specification, has_decimal_comma)]
+    targets = convert_targets(labels, weights, base_margins)
+    return create_rows(merge_fields(fields, len(labels), hashing.modulus), targets, class_labels)
 
 
 def hash_fields(
     columns: Mapping[str, Any], specification: FeatureSpecification, has_decimal_comma: bool
-) -> list[tuple[tuple[str, ...], _Features]]:
+) -> list[tuple[tuple[str, ...], Field]]:
     """Return the column names and the features of each column and cross."""
     hashing = specification.hashing
     assert hashing
-    features = {}
+    features, row_offsets = {}, None
     for name, column_type in specification.get_column_types().items():
         if name not in columns:  # An optional column is missing in every row.
             continue
         key = xxh64_intdigest(name.encode(), hashing.seed)
-        features[name] = _hash_column(columns[name], name, column_type, key, has_decimal_comma)
+        if isinstance(column := columns[name], ObjectColumn):
+            features[name] = _hash_objects(column, name, column_type, key)
+        else:
+            row_offsets = np.arange(len(column) + 1) if row_offsets is None else row_offsets
+            features[name] = _hash_column(
+                column, row_offsets, name, column_type, key, has_decimal_comma
+            )
         if hashing.numeric_transform == "log" and name in hashing.numeric_columns:
-            values = features[name].values
-            np.copysign(compute_portable_log1p(np.abs(values)), values, out=values)
+            offsets, keys, values = features[name]
+            features[name] = Field(offsets, keys, compute_signed_log1p(values))
     names = *hashing.numeric_columns, *hashing.categorical_columns
     return [((name,), features[name]) for name in names if name in features] + [
         (cross, _cross_features([features[name] for name in cross], cross))
@@ -87,13 +105,11 @@ def hash_fields(
 
 
 def _hash_column(
-    column: Any, name: str, column_type: str, key: int, has_decimal_comma: bool
-) -> _Features:
-    if isinstance(column, ObjectColumn):
-        return _hash_objects(column, name, column_type, key)
+    column: Any, offsets: Offsets, name: str, column_type: str, key: int, has_decimal_comma: bool
+) -> Field:
+    """offsets are those of one cell in each row."""
     containers, scalar_type = split_type(column_type)
-    cells, offsets = column, np.arange(len(column) + 1)
-    keys = np.full(len(column), key, np.uint64)
+    cells, keys = column, np.array([key], np.uint64)  # One key may stand for all cells.
     try:
         for depth, container in enumerate(containers):
             cells = decode_cells(cells, name)
@@ -106,18 +122,20 @@ def _hash_column(
                 break
             element_offsets, map_keys, elements = split_container(cells)
             lengths = np.diff(element_offsets)
-            cells, offsets, keys = elements, element_offsets[offsets], keys.repeat(lengths)
+            cells, offsets = elements, element_offsets[offsets]
+            keys = keys.repeat(lengths) if len(keys) > 1 else keys
             if map_keys is None and scalar_type == "number":
-                map_keys = pa.array(np.arange(len(keys)) - element_offsets[:-1].repeat(lengths))
+                map_keys = pa.array(np.arange(len(cells)) - element_offsets[:-1].repeat(lengths))
             if map_keys is not None:
                 keys = hash_categories(map_keys, name, "string", keys)[0]
         else:
             if scalar_type != "number":
-                return _Features(offsets, *hash_categories(cells, name, scalar_type, keys))
+                return Field(offsets, *hash_categories(cells, name, scalar_type, keys))
+            keys = keys.repeat(len(cells)) if len(keys) == 1 else keys
             if cells.null_count == len(cells):
-                return _Features(offsets, keys, np.zeros(len(keys)))
+                return Field(offsets, keys, np.zeros(len(keys)))
             numbers = convert_numbers(cells, name, has_decimal_comma)
-            return _Features(offsets, keys, np.where(np.isnan(numbers), 0, numbers))
+            return Field(offsets, keys, np.where(np.isnan(numbers), 0, numbers))
     except InvalidRowError as error:  # Its row_index counts elements.
         raise InvalidRowError(str(error), find_row(offsets, error.row_index)) from None
     return _hash_objects(ObjectColumn(column.to_pylist()), name, column_type, key)  # JSON or nulls.
@@ -128,20 +146,36 @@ def _has_typed_value(cells: Any) -> bool:
     return not is_text and cells.is_null(nan_is_null=True).false_count > 0
 
 
-def hash_categories(
-    cells: Any, name: str, scalar_type: str, seeds: NDArray[np.uint64]
-) -> tuple[NDArray[np.uint64], NDArray[np.float64]]:
+def hash_categories(cells: Any, name: str, scalar_type: str, seeds: Keys) -> tuple[Keys, Flags]:
+    """Return the key of each cell, and whether it is present. One seed may stand for all cells."""
+    if (
+        pa.types.is_dictionary(cells.type)
+        and len(seeds) == 1
+        and 0 < len(cells.dictionary) < len(cells)
+    ):
+        with contextlib.suppress(InvalidInputError):  # No row may have the invalid value.
+            keys, is_present = hash_categories(cells.dictionary, name, scalar_type, seeds)
+            positions = cells.indices.fill_null(0).to_numpy().astype(np.intp, copy=False)
+            return keys.take(positions), _exclude_nulls(is_present.take(positions), cells.indices)
+    if pa.types.is_signed_integer(cells.type) and scalar_type in INTEGER_TYPES:
+        cells = cells if cells.type == pa.int64() else cells.cast(pa.int64())
+        numbers = view_buffer(cells, 1, np.int64)[cells.offset : cells.offset + len(cells)]
+        return hash_integers(numbers, seeds), _exclude_nulls(np.ones(len(cells), bool), cells)
     cells = encode_cells(cells, name, scalar_type)
-    _, offset_buffer, content_buffer = cells.buffers()
-    offsets = np.frombuffer(memoryview(offset_buffer or b"").toreadonly(), np.int64)
-    content = np.frombuffer(memoryview(content_buffer or b"").toreadonly(), np.uint8)
-    keys, values = hash_cells(offsets[cells.offset :], content, seeds)
+    keys, is_present = hash_cells(*view_contents(cells), seeds)
+    return keys, _exclude_nulls(is_present, cells)
+
+
+def _exclude_nulls(is_present: Flags, cells: Any) -> Flags:
     if cells.null_count:
-        values *= cells.is_valid().to_numpy(zero_copy_only=False)
-    return keys, values
+        bits = np.unpackbits(
+            view_buffer(cells, 0, np.uint8), None, cells.offset + len(cells), "little"
+        )
+        is_present &= bits[cells.offset :].view(bool)
+    return is_present
 
 
-def _hash_objects(column: ObjectColumn, name: str, column_type: str, key: int) -> _Features:
+def _hash_objects(column: ObjectColumn, name: str, column_type: str, key: int) -> Field:
     offsets, features = [0], list[tuple[int, float]]()
     for row, cell in enumerate(column.cells):
         try:
@@ -150,10 +184,18 @@ def _hash_objects(column: ObjectColumn, name: str, column_type: str, key: int) -
             raise InvalidRowError(str(error), row) from None
         offsets.append(len(features))
     keys = np.array([key for key, _ in features], np.uint64)
-    return _Features(np.array(offsets), keys, np.array([value for _, value in features], float))
+    is_numeric = split_type(column_type)[1] == "number"
+    values = np.array([value for _, value in features], float if is_numeric else bool)
+    return Field(np.array(offsets), keys, values)
 
 
-def _cross_features(columns: list[_Features], names: tuple[str, ...]) -> _Features:
+def _cross_features(columns: list[Field], names: tuple[str, ...]) -> Field:
+    offsets, keys, is_present = columns[0]
+    if all(column.offsets is offsets for column in columns):  # Only scalar columns share them.
+        for _, other_keys, is_other_present in columns[1:]:
+            keys = cross_keys(offsets, keys, offsets, other_keys, len(keys))
+            is_present = is_present & is_other_present
+        return Field(offsets, keys, is_present)
     (offsets, keys), *others = present = [_select_present_keys(column) for column in columns]
     counts = np.prod([np.diff(offsets) for offsets, _ in present], axis=0, dtype=np.float64)
     for row in np.flatnonzero(counts > MAX_CROSS_FEATURE_COUNT)[:1].tolist():
@@ -169,22 +211,10 @@ def _cross_features(columns: list[_Features], names: tuple[str, ...]) -> _Featur
         crossed_offsets = np.append(0, np.cumsum(np.diff(offsets) * np.diff(other_offsets)))
         keys = cross_keys(offsets, keys, other_offsets, other_keys, int(crossed_offsets[-1]))
         offsets = crossed_offsets
-    return _Features(offsets, keys, np.ones(len(keys)))
+    return Field(offsets, keys, np.ones(len(keys), bool))
 
 
-def _select_present_keys(features: _Features) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
+def _select_present_keys(features: Field) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
     if (is_present := features.values != 0).all():
         return features.offsets, features.keys
     return np.append(0, is_present.cumsum())[features.offsets], features.keys[is_present]
-
-
-def _merge_fields(
-    fields: list[_Features], row_count: int, modulus: int
-) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:
-    offsets, start = np.empty((len(fields), row_count + 1), np.int64), 0
-    for field, field_offsets in zip(fields, offsets, strict=True):
-        np.add(field.offsets, start, out=field_offsets)
-        start += len(field.keys)
-    keys = np.concatenate([np.empty(0, np.uint64), *(field.keys for field in fields)])
-    values = np.concatenate([np.empty(0), *(field.values for field in fields)])
-    return interleave_fields(offsets, keys, values, modulus)

@@ -1,4 +1,4 @@
-"""XXH64 on Arrow's buffers, crosses, and the transposition of columns into rows.
+"""XXH64 on Arrow's buffers, crosses, and the transform of numbers.
 
 Array positions are unsigned, which spares the check for a negative index and lets LLVM merge the
 bytes of a word into one load.
@@ -10,6 +10,14 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from dualgap.formats.tables.field_merging import merge_fields
+from dualgap.runtime.intrinsics import (
+    cast_to_bits,
+    cast_to_float,
+    count_leading_zeros,
+    get_array_address,
+    load_word,
+)
 from dualgap.runtime.kernels import compile_inline_kernel, compile_lazy_kernel
 from dualgap.schema.column_types import UUID_TEXT_LENGTH
 
@@ -18,7 +26,14 @@ PRIME_3, PRIME_4 = uint64(0x165667B19E3779F9), uint64(0x85EBCA77C2B2AE63)
 PRIME_5 = uint64(0x27D4EB2F165667C5)
 BACKSLASH, LETTER_N = rb"\N"
 HYPHEN, DIGIT_0, DIGIT_9, LETTER_A, LETTER_F = b"-09af"
+# The 4 ASCII digits of each number below 10,000, and the least number with 1, 2, ... digits.
+DIGIT_GROUPS = (
+    (np.indices([10] * 4, np.uint8) + DIGIT_0).reshape(4, -1).T.copy().view("<u4").ravel()
+)
+MIN_NUMBERS = np.array([0, *(10**power for power in range(1, 20))], uint64)
+TILE_CELL_COUNT = 64
 
+Flags = NDArray[np.bool_]
 Keys = NDArray[uint64]
 Offsets = NDArray[np.int64]
 
@@ -38,8 +53,7 @@ def _read_half_word(content: NDArray[np.uint8], position: Any) -> Any:
 
 @compile_inline_kernel
 def _read_word(content: NDArray[np.uint8], position: Any) -> Any:
-    high = _read_half_word(content, position + uint64(4))
-    return _read_half_word(content, position) | high << uint64(32)
+    return uint64(load_word(get_array_address(content) + np.int64(position)))
 
 
 @compile_inline_kernel
@@ -111,16 +125,18 @@ def _parse_uuid(content: NDArray[np.uint8], start: Any, uuid: NDArray[np.uint8])
 
 
 @compile_lazy_kernel
-def hash_cells(
-    offsets: Offsets, content: NDArray[np.uint8], seeds: Keys
-) -> tuple[Keys, NDArray[np.float64]]:
-    r"""Return each cell's hash and the value 1. An empty cell and \N hash alike, with value 0."""
-    keys, values = np.empty(len(seeds), uint64), np.empty(len(seeds))
-    uuid = np.empty(16, np.uint8)
-    for cell in range(len(seeds)):
-        start, stop = uint64(offsets[cell]), uint64(offsets[cell + 1])
+def hash_cells(offsets: Offsets, content: NDArray[np.uint8], seeds: Keys) -> tuple[Keys, Flags]:
+    r"""Return each cell's hash, and False for an empty cell and \N, which hash alike.
+
+    seeds has one element for each cell, or one for all.
+    """
+    keys, is_present = np.empty(len(offsets) - 1, uint64), np.empty(len(offsets) - 1, np.bool_)
+    uuid, seed_step = np.empty(16, np.uint8), uint64(len(seeds) > 1)
+    for cell in range(uint64(len(keys))):
+        start, stop = uint64(offsets[cell]), uint64(offsets[cell + uint64(1)])
+        seed = seeds[cell * seed_step]
         if stop - start == uint64(UUID_TEXT_LENGTH) and _parse_uuid(content, start, uuid):
-            keys[cell], values[cell] = _hash_bytes(uuid, uint64(0), uint64(16), seeds[cell]), True
+            keys[cell], is_present[cell] = _hash_bytes(uuid, uint64(0), uint64(16), seed), True
             continue
         if (
             stop - start == uint64(2)
@@ -128,8 +144,49 @@ def hash_cells(
             and content[start + uint64(1)] == LETTER_N
         ):
             stop = start
-        keys[cell], values[cell] = _hash_bytes(content, start, stop, seeds[cell]), stop > start
-    return keys, values
+        keys[cell], is_present[cell] = _hash_bytes(content, start, stop, seed), stop > start
+    return keys, is_present
+
+
+@compile_inline_kernel
+def _format_digits(number: Any) -> Any:
+    """Return the 8 decimal digits of number < 10^8 as a little-endian word."""
+    high = number * uint64(109_951_163) >> uint64(40)  # number // 10,000
+    return uint64(DIGIT_GROUPS[high]) | uint64(
+        DIGIT_GROUPS[number - high * uint64(10_000)]
+    ) << uint64(32)
+
+
+@compile_lazy_kernel
+def hash_integers(numbers: NDArray[np.int64], seeds: Keys) -> Keys:
+    """Like hash_cells for the decimal text of numbers.
+
+    A tile is formatted before it is hashed, because a load that spans two recent stores stalls.
+    """
+    keys, seed_step = np.empty(len(numbers), uint64), uint64(len(seeds) > 1)
+    words, starts = np.empty(3 * TILE_CELL_COUNT, uint64), np.empty(TILE_CELL_COUNT, uint64)
+    text, group = words.view(np.uint8), uint64(10**8)
+    for first in range(0, len(numbers), TILE_CELL_COUNT):
+        count = uint64(min(TILE_CELL_COUNT, len(numbers) - first))
+        for cell in range(count):
+            number = numbers[uint64(first) + cell]
+            low, word = min(uint64(number), uint64(0) - uint64(number)), uint64(3) * cell
+            length = uint64(64 - count_leading_zeros(np.int64(low) | 1)) * uint64(1233) >> uint64(
+                12
+            )
+            length += uint64(low >= MIN_NUMBERS[length]) + uint64(number < 0)
+            if low >= group:
+                high = low // group
+                low, top = low - high * group, high // group
+                words[word] = uint64(DIGIT_GROUPS[top]) << uint64(32)
+                words[word + uint64(1)] = _format_digits(high - top * group)
+            words[word + uint64(2)] = _format_digits(low)
+            starts[cell] = start = uint64(8) * word + uint64(24) - length
+            text[start if number < 0 else uint64(8) * word] = HYPHEN
+        for cell in range(count):
+            index, stop = uint64(first) + cell, uint64(24) * (cell + uint64(1))
+            keys[index] = _hash_bytes(text, starts[cell], stop, seeds[index * seed_step])
+    return keys
 
 
 @compile_lazy_kernel
@@ -148,24 +205,33 @@ def cross_keys(
 
 
 @compile_lazy_kernel
-def interleave_fields(
-    offsets: Offsets, keys: Keys, values: NDArray[np.float64], modulus: int
-) -> tuple[Offsets, NDArray[np.int32], NDArray[np.float64]]:
-    """Return CSR arrays without zeros. offsets[field, row] is a position in keys and values."""
-    row_offsets = np.zeros(offsets.shape[1], np.int64)
-    indices, row_values = np.empty(len(keys), np.int32), np.empty(len(keys))
-    count = uint64(0)
-    for row in range(offsets.shape[1] - 1):
-        for field in range(offsets.shape[0]):
-            for entry in range(uint64(offsets[field, row]), uint64(offsets[field, row + 1])):
-                indices[count], row_values[count] = keys[entry] % uint64(modulus), values[entry]
-                count += uint64(values[entry] != 0)
-        row_offsets[row + 1] = count
-    return row_offsets, indices[:count], row_values[:count]
+def compute_signed_log1p(numbers: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return sign(x) * ln(1 + abs(x)), with the same bits on every machine.
+
+    The digest of rows must not depend on the CPU, so only correctly rounded operations occur.
+    With 1 + x = m * 2^e and s = (m - 1) / (m + 1), ln(m) = 2 * (s + s^3 / 3 + s^5 / 5 + ...).
+    """
+    results = np.empty(len(numbers))
+    for index in range(len(numbers)):
+        number = abs(numbers[index])
+        total = number + 1
+        # Subtracting the bits of sqrt(1/2) gives the exponent that puts m in [sqrt(1/2), sqrt(2)).
+        exponent = (cast_to_bits(total) - 0x3FE6A09E667F3BCD) >> 52
+        mantissa = cast_to_float(cast_to_bits(total) - (exponent << 52))
+        ratio, series = (mantissa - 1) / (mantissa + 1), 0.0
+        for term in range(10):
+            series = (series + 1 / (21 - 2 * term)) * (ratio * ratio)
+        rounding_error = (number - (total - 1)) / total  # NaN for infinity.
+        logarithm = 2 * ratio + (2 * ratio * series + rounding_error)
+        logarithm += np.int32(exponent) * 0.6931471805599453
+        results[index] = np.copysign(logarithm, numbers[index])
+    return results
 
 
 def load_hashing_kernels() -> None:
     offsets, content = np.frombuffer(bytes(8), np.int64), np.frombuffer(b"", np.uint8)
-    keys, values = hash_cells(offsets, content, np.empty(0, uint64))
+    keys = hash_cells(offsets, content, np.empty(0, uint64))[0]
+    hash_integers(offsets[:0], keys)
     cross_keys(offsets.copy(), keys, offsets.copy(), keys, 0)
-    interleave_fields(np.zeros((1, 1), np.int64), keys, values, 1)
+    compute_signed_log1p(np.empty(0))
+    merge_fields([], 0, 1)

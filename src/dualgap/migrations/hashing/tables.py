@@ -11,8 +11,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from dualgap.formats.tables.cells import compute_portable_log1p, convert_numbers
+from dualgap.formats.tables.cells import convert_numbers
 from dualgap.formats.tables.columns import list_crossed_columns
+from dualgap.formats.tables.hashing_kernels import compute_signed_log1p
 from dualgap.migrations.hashing.categories import CROSS_SEPARATOR
 from dualgap.migrations.hashing.cells import encode_categories
 from dualgap.schema.specification import ColumnHashing
@@ -45,7 +46,7 @@ def hash_legacy_columns(
         numbers = convert_numbers(columns[name], name, has_decimal_comma)
         numbers = np.where(np.isnan(numbers), 0, numbers)
         if hashing.numeric_transform == "log":
-            compute_log1p = np.log1p if hashing.version == 1 else compute_portable_log1p
+            compute_log1p = np.log1p if hashing.version == 1 else compute_signed_log1p
             numbers = np.copysign(compute_log1p(np.abs(numbers)), numbers)
         indices[field] = hash_keys([name.encode()], hashing)
         values[field] = numbers

@@ -1,0 +1,83 @@
+"""The kernels that hash cells and merge rows agree with plain Python."""
+
+from collections import defaultdict
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from xxhash import xxh64_intdigest
+
+from dualgap.formats.tables.field_merging import Field, merge_fields
+from dualgap.formats.tables.hashing import hash_categories
+from dualgap.rows.normalization import normalize_rows
+
+SEEDS = np.array([2**64 - 5], np.uint64)
+
+
+def test_integers_have_the_keys_of_their_digits():
+    bounds = [*(10**power for power in range(19)), *(2**power for power in range(63))]
+    numbers = [sign * bound + step for bound in bounds for sign in (1, -1) for step in (-1, 0, 1)]
+    random = np.random.default_rng(0)
+    numbers += (random.integers(-(2**63), 2**63, 9999) >> random.integers(0, 64, 9999)).tolist()
+    numbers += [-(2**63), 2**63 - 1]
+    keys, is_present = hash_categories(pa.array([None, None, *numbers])[1:], "a", "integer", SEEDS)
+    assert keys[1:].tolist() == [xxh64_intdigest(b"%d" % item, 2**64 - 5) for item in numbers]
+    assert is_present.tolist() == [False] + [True] * len(numbers)
+
+
+@pytest.mark.parametrize("column_type", ["string", "integer"])
+def test_dictionary_has_the_keys_of_its_values(column_type):
+    positions = pa.array([0, 1, None, 2, 3, 1, 0, 0] * 2, pa.int8())
+    cells = pa.DictionaryArray.from_arrays(positions, ["7.0", "x", None, "", "007"])[3:]
+    keys, is_present = hash_categories(cells, "a", column_type, SEEDS)
+    expected_keys, is_expected = hash_categories(cells.dictionary_decode(), "a", column_type, SEEDS)
+    assert is_present.tolist() == is_expected.tolist()
+    assert keys[is_present].tolist() == expected_keys[is_present].tolist()
+
+
+def create_field(random, row_count, max_length, has_numbers):
+    lengths = random.integers(0, max_length, row_count) if max_length else np.ones(row_count, int)
+    offsets = np.append(0, lengths.cumsum())
+    keys = random.integers(0, 2**64, offsets[-1], np.uint64)
+    keys[random.random(len(keys)) < 0.02] = 2**64 - 1
+    choices = [0.0, 1.0, -1.0, 0.1, 0.9, 1e17] if has_numbers else [True, True, False]
+    return Field(offsets, keys, random.choice(choices, len(keys)))
+
+
+def list_rows(binary_offsets, binary_indices, valued_offsets, valued_indices, values):
+    binary = np.split(binary_indices, binary_offsets[1:-1])
+    valued = np.split(np.column_stack([valued_indices, values]), valued_offsets[1:-1])
+    return [(ones.tolist(), pairs.tolist()) for ones, pairs in zip(binary, valued, strict=True)]
+
+
+@pytest.mark.parametrize("modulus", [1, 64, 1000, 2**30 - 1, 2**30])
+@pytest.mark.parametrize("max_lengths", [[0] * 5, [0] * 33, [0, 3, 0, 40, 0, 2], [0, 0, 1500]])
+def test_rows_are_sorted_and_equal_indices_are_summed_in_order(modulus, max_lengths):
+    random, row_count = np.random.default_rng(modulus), 150
+    fields = [
+        create_field(random, row_count, max_length, position < len(max_lengths) // 2)
+        for position, max_length in enumerate(max_lengths)
+    ]
+    rows = [
+        [
+            (int(keys[entry]) % modulus, float(values[entry]))
+            for offsets, keys, values in fields
+            for entry in range(offsets[row], offsets[row + 1])
+        ]
+        for row in range(row_count)
+    ]
+    expected, distinct_count = [], 0
+    for entries in rows:
+        sums = defaultdict(float)
+        for index, value in entries:
+            sums[index] += value
+        distinct_count += len(sums)
+        ones = [index for index in sorted(sums) if sums[index] == 1]
+        expected.append((ones, [[i, sums[i]] for i in sorted(sums) if sums[i] not in (0, 1)]))
+    assert list_rows(*merge_fields(fields, row_count, modulus).truncate()) == expected
+
+    indices, values = map(np.array, zip(*(entry for row in rows for entry in row), strict=True))
+    offsets = np.cumsum([0, *map(len, rows)])
+    result, duplicate_count = normalize_rows(offsets, indices, values, np.zeros(row_count))
+    assert list_rows(*list(vars(result).values())[:5]) == expected
+    assert duplicate_count == len(indices) - distinct_count
