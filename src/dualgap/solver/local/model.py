@@ -273,7 +273,7 @@ class LocalModel:
         is_exact = _set_records(*inputs, indices, scales, sums, ranks, *shared)
         if len(special):
             features, *parts = square_sums.get_special_sums(locations, self._is_spread)
-            own = indices[special], scales.take(special, axis=1)
+            own_indices, own_scales = indices[special], scales.take(special, axis=1)
             totals = features.clip(max=MAX_SINGLE).astype(np.float32)
             sums = _OwnSums(totals, np.arange(len(special), dtype=np.uint32), 0.0, features)
             no_records = records.compact[:0]
@@ -282,9 +282,10 @@ class LocalModel:
                 (locations.private_numbers, records.private, no_records),
                 (locations.slots, records.slot_records, no_records),
             )
-            for part, target in zip(parts, targets, strict=True):
+            for part, (numbers, wide, compact) in zip(parts, targets, strict=True):
                 factors = np.divide(features, part, out=np.ones(len(part)), where=part > 0)
-                _set_records(*inputs, *own, sums._replace(gain_factors=factors), *target)
+                sums = sums._replace(gain_factors=factors)
+                _set_records(*inputs, own_indices, own_scales, sums, numbers, wide, compact)
         return is_exact
 
 
