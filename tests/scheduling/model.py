@@ -42,7 +42,10 @@ def load_targets(assignment, shares):
     return loads
 
 
-def create_assignment(table, shares, cached_blocks=()):
-    assignment = BlockAssignment(table, cached_blocks)
+def create_assignment(table, shares, last_owners=(), copies=None):
+    """By default, the last owners still have their blocks."""
+    assignment = BlockAssignment(table, last_owners)
+    for worker_id, block_ids in last_owners if copies is None else copies:
+        assignment.add_copies(worker_id, block_ids)
     load_targets(assignment, shares)
     return assignment

@@ -1,9 +1,11 @@
+from itertools import chain
+
 import numpy as np
 import pytest
 
 from dualgap.coordinator.jobs.shard_pool import place_shards
 from dualgap.membership.heartbeats import NodeIdentity
-from dualgap.scheduling.assignment import BlockAssignment
+from dualgap.scheduling.assignment import MAX_HELPER_COUNT, BlockAssignment
 from dualgap.scheduling.history import WorkerHistory
 from tests.scheduling.model import create_assignment, create_shares, create_table, load_targets
 
@@ -34,7 +36,7 @@ def test_every_worker_gets_an_equal_sample_of_every_partition(worker_count):
     owned_ids = sorted(key for block_ids in assignment.owned_blocks.values() for key in block_ids)
     assert owned_ids == list(range(len(table)))
     assert np.abs(compute_sample_errors(table, assignment, shares)).max() <= 1
-    costs = [assignment.get_costs()[worker_id] for worker_id in shares]
+    costs = [assignment.get_fractions()[worker_id] for worker_id in shares]
     assert max(costs) <= 1.1 * min(costs)
 
 
@@ -104,33 +106,30 @@ def test_job_starts_on_cached_blocks_before_a_new_worker_gets_any():
     assert list(load_targets(assignment, create_shares(10))) == ["worker-0009"]
 
 
-def test_moved_window_loads_only_new_blocks_and_those_of_a_restarted_worker():
+def test_moved_window_loads_only_new_blocks_and_those_of_an_emptied_worker():
     old_table, table = create_table([200] * 40), create_table([200] * 40, first_key=400)
     shares, history = create_shares(10), WorkerHistory()
     workers = {key: NodeIdentity(key, "worker", key, "", "1") for key in shares}
     before = create_assignment(old_table, shares).owned_blocks
     for worker_id, block_ids in before.items():
         history.record_blocks(workers[worker_id], old_table.keys[list(block_ids)])
-    workers["worker-0000"] = NodeIdentity("worker-0000", "worker", "", "", "2")
-    after = create_assignment(table, shares, history.take_blocks(table, workers)).owned_blocks
+    recorded = [(worker.node_id, ids) for worker, ids in history.take_blocks(table).items()]
+    after = create_assignment(table, shares, recorded, copies=recorded[1:]).owned_blocks
     for worker_id in list(shares)[1:]:
         kept_ids = {key - 400 for key in before[worker_id] if key >= 400}
         assert kept_ids < set(after[worker_id])
+    new_counts = [np.count_nonzero(np.array(ids) >= 7800) for ids in after.values()]
+    assert new_counts == pytest.approx([20] * 10, abs=4)
     assert len(after["worker-0000"]) == pytest.approx((400 + 760) / 10, abs=2)
 
 
-def test_lent_blocks_return_without_a_load():
-    shares = create_shares(4)
-    assignment = create_assignment(TABLE, shares)
+def test_divided_blocks_keep_their_owner():
+    assignment = create_assignment(TABLE, create_shares(4))
     before = assignment.owned_blocks
-    assignment.spread_blocks(before["worker-0003"], create_shares(3))
-    assignment.confirm_load("worker-0000", assignment.start_load("worker-0000"))
-    late_ids = assignment.start_load("worker-0001")
-    assert assignment.owned_blocks != before
-    assignment.return_blocks("worker-0003", before["worker-0003"])
-    assignment.confirm_load("worker-0001", late_ids)
-    assert assignment.owned_blocks == before
-    assert not load_targets(assignment, shares)
+    parts = assignment.divide_blocks(before["worker-0003"], create_shares(3))
+    assert sorted(chain(*parts.values())) == list(before["worker-0003"])
+    assert np.ptp([TABLE.row_counts[part].sum() for part in parts.values()]) <= 50_000
+    assert (assignment.owned_blocks, assignment.list_loaders()) == (before, [])
 
 
 def test_dropped_blocks_are_neither_owned_nor_loaded_again():
@@ -153,9 +152,9 @@ def test_shards_move_only_from_absent_or_overloaded_servers(current, server_ids,
 def test_only_faster_workers_receive_the_surplus_of_a_slow_one():
     shares = create_shares(20)
     assignment = create_assignment(TABLE, shares)
-    changes = {"worker-0000": 0.7, "worker-0001": 0.9, "worker-0002": 1.2, "worker-0003": 1.2}
+    changes = {"worker-0000": 0.8, "worker-0001": 0.95, "worker-0002": 1.125, "worker-0003": 1.125}
     before, loads = assignment.owned_blocks, load_targets(assignment, shares | changes)
-    assert count_blocks(loads) == pytest.approx(0.3 * len(before["worker-0000"]), rel=0.1)
+    assert count_blocks(loads) == pytest.approx(0.2 * len(before["worker-0000"]), rel=0.1)
     assert len(loads["worker-0002"] + loads["worker-0003"]) > 0.9 * count_blocks(loads)
     assert assignment.owned_blocks["worker-0001"] == before["worker-0001"]
 
@@ -167,16 +166,105 @@ def test_new_worker_gets_its_share_when_each_other_owes_less_than_a_block():
     assert count_blocks(loads) == pytest.approx(20, abs=4)
 
 
-def test_imbalance_counts_only_the_costs_beyond_the_tolerance():
-    shares = create_shares(10)
+def create_spare_copies(assignment, shares):
+    spare_ids = assignment.plan_spare_copies(shares, seed=1)
+    for worker_id, block_ids in spare_ids.items():
+        assignment.add_copies(worker_id, block_ids)
+    return spare_ids
+
+
+def compute_cached_fraction(parts, spare_ids):
+    cached_count = sum(np.isin(part, spare_ids[key]).sum() for key, part in parts.items())
+    return cached_count / count_blocks(parts)
+
+
+def count_ranges(block_ids, owned_ids):
+    return 1 + np.count_nonzero(np.diff(np.searchsorted(owned_ids, sorted(block_ids))) > 1)
+
+
+@pytest.mark.parametrize("worker_count", [2, 8, 64])
+def test_each_block_has_one_spare_copy_from_which_others_finish_it(worker_count):
+    shares = create_shares(worker_count)
     assignment = create_assignment(TABLE, shares)
-    assert assignment.compute_imbalance(shares | {"worker-0000": 0.85}) == 0
-    shares["worker-0000"] = 0.5
-    assert assignment.compute_imbalance(shares) == pytest.approx(0.1 - 1.25 * 0.5 / 9.5, rel=0.05)
+    spare_ids, owned = create_spare_copies(assignment, shares), assignment.owned_blocks
+    assert sorted(chain(*spare_ids.values())) == list(range(len(TABLE)))
+    for worker_id, block_ids in spare_ids.items():
+        assert set(block_ids).isdisjoint(owned[worker_id])
+        row_count = TABLE.row_counts[block_ids].sum()
+        assert row_count == pytest.approx(TABLE.row_counts.sum() / worker_count, rel=0.15)
+    assert not assignment.plan_spare_copies(shares, seed=2)
+    parts = assignment.divide_blocks(owned["worker-0001"], shares.keys() - {"worker-0001"})
+    assert len(parts) == min(MAX_HELPER_COUNT, worker_count - 1)
+    assert compute_cached_fraction(parts, spare_ids) > 0.9
 
 
-def test_lent_blocks_that_have_left_the_job_are_not_returned():
-    assignment = create_assignment(create_table([4]), {"worker": 1.0})
-    assignment.drop_blocks([2, 3])
-    assignment.return_blocks("worker", [1, 2])
-    assert assignment.owned_blocks == {"worker": (0, 1)}
+@pytest.mark.parametrize(
+    ("worker_count", "lost_count", "min_fraction"), [(8, 1, 0.95), (8, 2, 0.8), (64, 16, 0.65)]
+)
+def test_blocks_of_lost_workers_go_to_their_spare_copies(worker_count, lost_count, min_fraction):
+    shares = create_shares(worker_count)
+    assignment = create_assignment(TABLE, shares)
+    spare_ids = create_spare_copies(assignment, shares)
+    for worker_id in create_shares(lost_count):
+        assignment.remove_worker(worker_id)
+        del shares[worker_id]
+    assert compute_cached_fraction(load_targets(assignment, shares), spare_ids) > min_fraction
+    assert max(assignment.get_fractions().values()) < 1.08 / len(shares)
+
+
+@pytest.mark.parametrize("has_spare_copies", [False, True])
+def test_survivor_reads_few_ranges_of_the_duals_of_a_lost_worker(has_spare_copies):
+    shares = create_shares(8)
+    assignment = create_assignment(TABLE, shares)
+    if has_spare_copies:
+        create_spare_copies(assignment, shares)
+    owned_ids = assignment.owned_blocks["worker-0003"]
+    assignment.remove_worker("worker-0003")
+    del shares["worker-0003"]
+    loads = load_targets(assignment, shares)
+    assert max(count_ranges(block_ids, owned_ids) for block_ids in loads.values()) <= 4
+
+
+@pytest.mark.parametrize("has_disk", [False, True])
+def test_returning_worker_restores_the_equal_samples(has_disk):
+    shares = create_shares(8)
+    assignment = create_assignment(TABLE, shares)
+    owned_ids = assignment.owned_blocks["worker-0007"]
+    assignment.remove_worker("worker-0007")
+    load_targets(assignment, create_shares(7))
+    assignment.add_copies("worker-0007", owned_ids if has_disk else [])
+    (block_ids,) = load_targets(assignment, shares).values()
+    assert compute_sample_errors(TABLE, assignment, shares).std() < 2
+    assert np.isin(block_ids, owned_ids).mean() >= 0.95 * has_disk
+
+
+def test_workers_that_are_added_to_a_single_one_get_equal_samples():
+    assignment, shares = create_assignment(TABLE, create_shares(1)), create_shares(8)
+    load_targets(assignment, shares)
+    assert np.abs(compute_sample_errors(TABLE, assignment, shares)).max() <= 2
+
+
+def test_only_a_share_of_zero_takes_the_blocks_of_a_worker():
+    assignment = create_assignment(TABLE, create_shares(4))
+    assert not load_targets(assignment, create_shares(3))
+    load_targets(assignment, create_shares(3) | {"worker-0003": 0.0})
+    assert assignment.owned_blocks.keys() == create_shares(3).keys()
+
+
+@pytest.mark.parametrize("worker_count", [3, 100, 1000])
+def test_worker_with_the_minimum_share_gets_and_keeps_blocks(worker_count):
+    for first_count in worker_count - 1, worker_count:
+        assignment = create_assignment(TABLE, create_shares(first_count))
+        shares = create_shares(worker_count)
+        shares[max(shares)] = assignment.compute_min_share(worker_count)
+        load_targets(assignment, shares)
+        assert max(shares) in assignment.owned_blocks
+
+
+def test_blocks_that_leave_the_job_during_their_load_get_no_owner():
+    assignment = BlockAssignment(create_table([4]), ())
+    assignment.update_targets({"worker": 1.0})
+    block_ids = assignment.start_load("worker")
+    assignment.drop_blocks(block_ids)
+    assignment.confirm_load("worker", block_ids)
+    assert not assignment.owned_blocks

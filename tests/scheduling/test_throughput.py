@@ -2,16 +2,23 @@ import numpy as np
 import pytest
 
 from dualgap.scheduling.assignment import BALANCE_TOLERANCE
-from dualgap.scheduling.throughput import IDLE_ROUNDS, MAX_SAMPLE_COUNT, SAMPLE_COUNT, Throughput
+from dualgap.scheduling.throughput import MIN_SHARE, AttemptTime, Throughput
 
-NORMAL = dict.fromkeys("abcde", 3.0)
+NORMAL = dict.fromkeys("abcde", 1.0)
+SLOW = NORMAL | {"a": 5.0}
 
 
-def record_attempts(*attempts):
+def record_attempts(*attempts, seconds=(0.2, 2.8), deadline_seconds=10.0):
+    """Each attempt has the factor by which each worker is slower than seconds."""
     throughput = Throughput()
-    for seconds in attempts:
-        throughput.record_attempt(seconds)
+    for slowdowns in attempts:
+        times = {key: AttemptTime(*np.multiply(seconds, item)) for key, item in slowdowns.items()}
+        throughput.record_attempt(times, deadline_seconds)
     return throughput
+
+
+def compute_share(*attempts, **options):
+    return record_attempts(*attempts, **options).compute_shares("abcde")["a"]
 
 
 @pytest.mark.parametrize(("worker_count", "slow_count"), [(100, 1), (400, 4)])
@@ -19,62 +26,61 @@ def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count):
     """An attempt takes 1 s and a pass of 2.3 s, at speeds that differ up to 2x, or at a fifth."""
     slowdowns = np.geomspace(2**-0.5, 2**0.5, worker_count)
     slowdowns[:slow_count] = 5
-    seconds = {str(index): 3.3 * slowdown for index, slowdown in enumerate(slowdowns)}
-    shares = np.array(
-        [*record_attempts(*[seconds] * MAX_SAMPLE_COUNT).compute_shares(seconds).values()]
+    attempt = {str(index): slowdown for index, slowdown in enumerate(slowdowns)}
+    first_shares, shares = (
+        [*record_attempts(*[attempt] * count, seconds=(1, 2.3)).compute_shares(attempt).values()]
+        for count in (2, 20)
     )
-    assert not shares[:slow_count].any()
-    first_shares = record_attempts(seconds).compute_shares(seconds)
-    assert [*first_shares.values()] == [0] * slow_count + [1] * (worker_count - slow_count)
-    times = (slowdowns * (1 + 2.3 * shares / shares.mean()))[slow_count:]
+    assert first_shares == [MIN_SHARE] * slow_count + [1] * (worker_count - slow_count)
+    times = (slowdowns * (1 + 2.3 * np.array(shares) / np.mean(shares)))[slow_count:]
     assert times.max() < 1.2 * np.median(times)
 
 
-def test_share_falls_only_after_consecutive_slow_attempts():
-    normal, slow = [NORMAL] * MAX_SAMPLE_COUNT, [NORMAL | {"a": 15.0}] * (SAMPLE_COUNT - 1)
-    assert record_attempts(*normal, *slow, NORMAL, *slow).compute_shares("abcde")["a"] == 1
-    assert record_attempts(*normal, *slow, NORMAL | {"a": 1e3}).compute_shares("abcde")["a"] == 0
+@pytest.mark.parametrize(("slowdown", "attempt_count"), [(5, 2), (2, 4), (1.5, 7), (1.25, 14)])
+def test_share_falls_to_the_speed_once_delays_add_up_to_a_deadline(slowdown, attempt_count):
+    attempts = [NORMAL | {"a": slowdown}] * attempt_count
+    assert compute_share(*attempts[1:], NORMAL, *attempts[1:]) == 1
+    assert slowdown * (0.2 + 2.8 * compute_share(*attempts)) == pytest.approx(3, rel=0.02)
+    assert compute_share(*attempts * 9) == compute_share(*attempts)
 
 
-@pytest.mark.parametrize(
-    "seconds", [NORMAL | {"a": 3.2}, dict.fromkeys("bcde", 0.002) | {"a": 0.005}]
-)
-def test_noise_changes_no_share(seconds):
-    assert set(record_attempts(seconds).compute_shares("abcde").values()) == {1}
+def test_single_attempt_changes_no_share():
+    assert compute_share(NORMAL | {"a": 1e3}) == compute_share(SLOW, NORMAL, SLOW) == 1
+
+
+@pytest.mark.parametrize(("slowdown", "seconds"), [(1.1, (0.2, 2.8)), (2.5, (0.001, 0.001))])
+def test_noise_changes_no_share(slowdown, seconds):
+    assert compute_share(*[NORMAL | {"a": slowdown}] * 100, seconds=seconds) == 1
 
 
 def test_few_shares_change_when_all_times_vary_by_chance():
-    throughput, generator = Throughput(), np.random.default_rng(0)
-    for _ in range(20):
-        seconds = {str(index): generator.uniform(0.5, 3) for index in range(100)}
-        throughput.record_attempt(seconds)
-    shares = throughput.compute_shares(seconds).values()
+    generator, keys = np.random.default_rng(0), list(map(str, range(100)))
+    attempts = [{key: generator.uniform(0.5, 3) / 1.75 for key in keys} for _ in range(20)]
+    shares = record_attempts(*attempts).compute_shares(keys).values()
     assert sum(abs(share - 1) > BALANCE_TOLERANCE for share in shares) <= 10
 
 
-@pytest.mark.parametrize("slow_count", [1, 4])
-def test_worker_without_a_share_gets_probes_until_it_has_recovered(slow_count):
-    """The worker is slow in its first slow_count attempts."""
-    throughput, idle_count, probes = record_attempts(NORMAL | {"a": 15.0}), 0, []
-    while (share := throughput.compute_shares("abcde")["a"]) < 1:
-        if share:
-            probes.append(idle_count / 4)
-            throughput.record_attempt(NORMAL | {"a": 15.0} if len(probes) < slow_count else NORMAL)
-        else:
-            idle_count += 1
-            throughput.record_attempt(dict.fromkeys("bcde", 3.0))
-    assert probes == [IDLE_ROUNDS * (index + 1) for index in range(slow_count)]
+@pytest.mark.parametrize("slow_count", [2, 20])
+@pytest.mark.parametrize("slowdown", [5, 1e3])
+def test_recovered_worker_regains_its_share_in_two_attempts(slow_count, slowdown):
+    attempts = [NORMAL | {"a": slowdown}] * slow_count
+    assert MIN_SHARE <= compute_share(*attempts, NORMAL) <= 0.2
+    assert compute_share(*attempts, NORMAL, NORMAL) == pytest.approx(1)
 
 
 def test_only_worker_gets_a_share_however_slow():
-    assert record_attempts(NORMAL | {"a": 1e3}).compute_shares("a") == {"a": 1}
+    assert record_attempts(SLOW, SLOW).compute_shares("a") == {"a": 1}
 
 
-def test_loads_set_the_share_until_the_first_attempt():
+def test_missed_attempts_lower_the_share():
     throughput = Throughput()
-    for worker_id, seconds in (NORMAL | {"a": 15.0}).items():
-        throughput.record_load(worker_id, 10**9, seconds)
-    assert throughput.compute_shares("abcde")["a"] == 0
+    for expected_share in 1, 0.25:
+        throughput.record_missed_attempt("a", 0.6)
+        assert throughput.compute_shares("abc")["a"] == expected_share
+
+
+def test_load_time_is_that_of_the_median_worker():
+    throughput = Throughput()
+    for worker_id, slowdown in SLOW.items():
+        throughput.record_load(worker_id, 10**9, 3 * slowdown)
     assert throughput.estimate_load_seconds(2e9) == pytest.approx(6)
-    throughput.record_attempt(NORMAL)
-    assert throughput.compute_shares("abcde")["a"] == 1

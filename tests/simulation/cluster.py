@@ -1,5 +1,6 @@
 """Runs the production Coordinator, Server and Worker classes on simulated machines."""
 
+import asyncio
 import random
 
 from dualgap.coordinator.node import Coordinator
@@ -77,6 +78,13 @@ class Machine:
         clock_offset = cluster.random.uniform(0, 1000)
         self.loop = cluster.scheduler.create_loop(self.node_id, clock_offset, clock_rate)
         self.loop.start_task(self._run_node(self.loop)).add_done_callback(self._report_exit)
+
+    async def hand_over_blocks(self):
+        """Return when a worker would exit after SIGTERM."""
+        if self.node is not None:
+            loop, task = self.loop, self.loop.start_task(self.node.hand_over_blocks())
+            while not (task.done() or loop.is_stopped):
+                await asyncio.sleep(0.01)
 
     def restart_with_store(self, metadata):
         self.begin_outage(loses_power=False)

@@ -22,6 +22,7 @@ from dualgap.storage.records import encode_record
 
 # (row_count, feature_count) by identity. Later partitions add features, as in a sliding window.
 PARTITION_SHAPES = {"p0": (60, 8), "p1": (40, 9), "p2": (30, 11), "large": (800, 11)}
+PARTITION_SHAPES["huge"] = 3200, 11
 SMALL_IDENTITIES = ("p0", "p1", "p2")
 MAX_FEATURE_COUNT = 11
 ROWS_PER_BLOCK = 20

@@ -288,6 +288,14 @@ class FaultInjector:
             disk.corrupt_byte(name, offset)
         await self._inject_kill(fault, machine)
 
+    async def _inject_termination(self, fault, machine):
+        """A worker hands over its blocks as after SIGTERM, and may return with an empty disk."""
+        machine = self._select_role(machine, "worker")
+        await machine.hand_over_blocks()
+        if self._random.random() < 0.5:
+            machine.disks[0].restore_snapshot({})
+        await self._inject_kill(fault, machine)
+
     async def _inject_coordinator_disk(self, fault, machine):
         """Restart with an empty, old or corrupt known record, whose rewrite can fail or tear."""
         machine = self._select_role(machine, "coordinator")

@@ -195,6 +195,29 @@ def add_stragglers(scenario):
     )
 
 
+def add_worker_changes(scenario):
+    """Workers stop, return and change their speed, while they fetch spare copies."""
+    generator = random.Random(f"worker_changes/{scenario.seed}")
+    kinds = "termination", "termination", "kill", "slowdown", "pause"
+    faults = tuple(
+        replace(_generate_fault(generator, kinds, FAULT_SECONDS), target="worker")
+        for _ in range(generator.randint(2, 6))
+    )
+    constants = {
+        "coordinator.jobs.spare_copies.MAX_BUSY_SECONDS": 0.0,
+        "coordinator.jobs.spare_copies.BATCH_BYTES": 1,
+        "scheduling.assignment.MIN_BATCH_BYTES": 1,
+        "scheduling.timing.MIN_DEADLINE_SECONDS": generator.choice([0.05, 1.0]),
+    }
+    return replace(
+        scenario,
+        worker_count=scenario.worker_count + 2,
+        job_count=2,
+        constants=scenario.constants | constants,
+        fault_sequences=(*scenario.fault_sequences, faults),
+    )
+
+
 def remove_replicas(scenario):
     """Use one replica, as with SQLite, and add the faults that its witnesses must handle."""
     generator = random.Random(f"single_replica/{scenario.seed}")
@@ -221,6 +244,7 @@ EXTENSIONS = {
     "coordinator_disks": add_coordinator_disk_faults,
     "single_replica": remove_replicas,
     "model_settings": add_model_settings,
+    "worker_changes": add_worker_changes,
     "stragglers": add_stragglers,
 }
 

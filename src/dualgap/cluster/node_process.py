@@ -23,6 +23,8 @@ from dualgap.transport.event_loop import create_event_loop
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 10
+# A worker first hands over its blocks.
+WORKER_SHUTDOWN_TIMEOUT_SECONDS = 25
 THREAD_START_TIMEOUT_SECONDS = 60
 MAX_REUSED_ARRAY_BYTES = 2**30
 MAX_FREE_HEAP_BYTES = 2**30
@@ -68,16 +70,18 @@ def run_node(
             report_ready()
 
         with asyncio.Runner(loop_factory=create_event_loop) as runner:
-            runner.run(_await_until_signalled(serve_role(settings, node_id, log_start)))
+            is_worker = settings.role == "worker"
+            timeout = WORKER_SHUTDOWN_TIMEOUT_SECONDS if is_worker else SHUTDOWN_TIMEOUT_SECONDS
+            runner.run(_await_until_signalled(serve_role(settings, node_id, log_start), timeout))
         logger.info("node_stopped")
 
 
-async def _await_until_signalled(awaitable: Awaitable[None]) -> None:
+async def _await_until_signalled(awaitable: Awaitable[None], shutdown_timeout: int) -> None:
     task = asyncio.ensure_future(awaitable)
 
     def stop_node() -> None:
         # SIGALRM terminates a node whose thread is still in a long computation.
-        signal.alarm(SHUTDOWN_TIMEOUT_SECONDS)
+        signal.alarm(shutdown_timeout)
         task.cancel()
 
     for signal_number in (signal.SIGTERM, signal.SIGINT):

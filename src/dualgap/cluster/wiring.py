@@ -44,7 +44,10 @@ SPARE_THREAD_COUNTS = {"coordinator": 2, "server": 0, "worker": 2}
 async def serve_role(
     settings: NodeSettings, node_id: str, report_ready: Callable[[], None]
 ) -> None:
-    """Run the node until it is cancelled. report_ready is called once it accepts connections."""
+    """Run the node until it is cancelled. report_ready is called once it accepts connections.
+
+    A worker then hands over its blocks, unless it is cancelled again.
+    """
     core_count = max(settings.core_count, settings.thread_count)
     thread_count = max(2, core_count + SPARE_THREAD_COUNTS[settings.role])
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count))
@@ -83,7 +86,16 @@ async def serve_role(
             with TaskSet() as tasks:
                 if tls:
                     tasks.start_task(connect_to_peers(network, node))
-                await node.run()
+                run_task = tasks.start_task(node.run())
+                try:
+                    await asyncio.shield(run_task)
+                except asyncio.CancelledError:
+                    if isinstance(node, Worker):
+                        await node.hand_over_blocks()
+                    raise
+                finally:
+                    run_task.cancel()
+                    await asyncio.wait([run_task])
 
 
 def _create_node(

@@ -10,6 +10,7 @@ from dualgap.coordinator.dataset_queue import DatasetQueue
 from dualgap.coordinator.jobs.job_queue import JobQueue
 from dualgap.coordinator.jobs.preloader import Preloader
 from dualgap.coordinator.jobs.server_links import LinkMonitor
+from dualgap.coordinator.jobs.spare_copies import SpareFetcher
 from dualgap.coordinator.maintenance.file_workers import FileWorkers
 from dualgap.coordinator.maintenance.garbage_collector import GarbageCollector
 from dualgap.coordinator.maintenance.lost_job_records import remove_lost_job_records
@@ -80,6 +81,7 @@ class Leader:
                 self._run_maintenance(),
                 self._jobs.run(),
                 LinkMonitor(self._term, self._is_round_overdue).run(),
+                SpareFetcher(self._term, self._is_busy).run(),
                 self._collector.run(),
                 migrate_weights(self._term),
             ]
@@ -92,7 +94,7 @@ class Leader:
         node_id, throughput = heartbeat.identity.node_id, self._term.worker_history.throughput
         member = self._membership.members.get(node_id)
         if member is None and heartbeat.speed is not None:
-            throughput.restore_speed(node_id, heartbeat.speed)
+            throughput.set_speed(node_id, heartbeat.speed)
         if member is not None and member.identity != heartbeat.identity:
             await require_stopped_process(self._term.context, member.identity, heartbeat.identity)
         is_first_heartbeat = member is None or member.sent_byte_count is None
@@ -101,14 +103,15 @@ class Leader:
         if has_joined and heartbeat.identity.role == "server":
             self._update_server_set()
             await self._term.writer.register.add_members([node_id], self._server_set)
-        has_server_set = heartbeat.server_set_id == self._server_set_id
+        has_server_set, runner = heartbeat.server_set_id == self._server_set_id, self._jobs.runner
         return HeartbeatReply(
             self._membership.get_heartbeat_seconds(),
-            self._jobs.runner is not None,
+            runner is not None,
             self._server_set_id,
             None if has_server_set else self._server_set,
             self._term.writer.register.cluster_id,
             throughput.get_speed(node_id),
+            runner is not None and runner.workers.needs_worker(node_id),
         )
 
     async def handle_request(self, request: Request[Any]) -> Any:
@@ -165,6 +168,9 @@ class Leader:
         nodes = sorted((item.identity for item in members), key=lambda node: node.role == "worker")
         addresses = filter(None, (node.address for node in nodes))
         await map_concurrently(notify_node, addresses, MAX_ANNOUNCEMENT_COUNT)
+
+    def _is_busy(self) -> bool:
+        return self._jobs.runner is not None or self._preloader.is_active()
 
     def _is_round_overdue(self) -> bool:
         runner = self._jobs.runner

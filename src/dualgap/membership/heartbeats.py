@@ -22,6 +22,7 @@ class NodeIdentity(msgspec.Struct, frozen=True):
     memory_byte_count: int | None = None
     has_import_directory: bool = False
     protocol_version: int = 0
+    disk_byte_count: int | None = None
 
 
 class GetIdentity(Request[NodeIdentity], frozen=True):
@@ -49,12 +50,14 @@ class AnnounceLeader(Request[None], frozen=True):
 class NodeLoad(msgspec.Struct, frozen=True):
     free_byte_count: int = 0
     is_writable: bool = True
+    is_stopping: bool = False
 
 
 class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
     """server_set is None if the node already has server_set_id.
 
     speed is the leader's estimate of a worker's throughput. The worker keeps it for later leaders.
+    is_needed means that a job still has blocks on the node, which therefore should not stop yet.
     """
 
     interval_seconds: float
@@ -63,6 +66,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
     server_set: ServerSet | None
     cluster_id: str
     speed: float | None = None
+    is_needed: bool = False
 
 
 class LeaderRedirect(msgspec.Struct, frozen=True, tag=True):
@@ -73,7 +77,8 @@ class Heartbeat(Request[HeartbeatReply | LeaderRedirect], frozen=True):
     """unanswered_count, the consecutive heartbeats without a reply, reveals a one-way partition.
 
     unreachable_addresses are the coordinators that did not answer their last heartbeat. speed is
-    that of the last HeartbeatReply.
+    that of the last HeartbeatReply. block_keys has the keys of a worker's blocks on disk or in
+    memory as uint64, or is None if the leader has them.
     """
 
     identity: NodeIdentity
@@ -84,3 +89,4 @@ class Heartbeat(Request[HeartbeatReply | LeaderRedirect], frozen=True):
     server_set_id: tuple[int, int] | None = None
     unreachable_addresses: tuple[str, ...] = ()
     speed: float | None = None
+    block_keys: bytes | None = None

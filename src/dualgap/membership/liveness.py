@@ -1,7 +1,7 @@
 """The leader's view of which nodes are live. It affects progress only, never safety."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from dualgap.membership.heartbeats import MIN_HEARTBEAT_SECONDS, Heartbeat, NodeIdentity, NodeLoad
@@ -29,6 +29,8 @@ class Member:
     suspended_until: float = -math.inf
     failure_count: int = 0
     has_exited: bool = False  # Whether it has refused a connection since its last heartbeat.
+    last_answered_time: float = 0.0  # Of the last heartbeat that followed a received reply.
+    block_keys: bytes = b""
 
 
 class Membership:
@@ -61,9 +63,13 @@ class Membership:
         member = self.members[identity.node_id]
         if member.identity != identity:
             member.identity, member.sent_byte_count = identity, 0
+        if heartbeat.block_keys is not None:
+            member.block_keys = heartbeat.block_keys
         self._record_interval(self.time - member.last_heartbeat_time)
         member.last_heartbeat_time, member.load = self.time, heartbeat.load
-        member.received_byte_count, member.has_exited = heartbeat.received_byte_count, False
+        member.received_byte_count = heartbeat.received_byte_count
+        if not heartbeat.unanswered_count:
+            member.last_answered_time, member.has_exited = self.time, False
         self.record_sent_bytes(identity.node_id, heartbeat.sent_byte_count)
 
     def record_sent_bytes(self, node_id: str, sent_byte_count: int) -> None:
@@ -86,6 +92,10 @@ class Membership:
         member.suspended_until = self.time + base_seconds * 2**member.failure_count
         member.failure_count = min(MAX_BACKOFF_EXPONENT, member.failure_count + 1)
 
+    def end_suspensions(self, members: Iterable[Member]) -> None:
+        for member in members:
+            member.suspended_until = -math.inf
+
     def is_live(self, member: Member) -> bool:
         """An absent node becomes live through a heartbeat, and never through a longer timeout."""
         timeout = max(self.absence_seconds, self.min_absence_seconds)
@@ -97,6 +107,15 @@ class Membership:
 
     def list_members(self, role: Role) -> list[Member]:
         return [member for member in self.members.values() if member.identity.role == role]
+
+    def list_recent_members(self, role: Role, seconds: float) -> list[Member]:
+        """Return the undrained members that have sent a heartbeat within the last seconds."""
+        return [
+            member
+            for member in self.list_members(role)
+            if member.last_heartbeat_time > self.time - seconds
+            and member.identity.node_id not in self.drained_nodes
+        ]
 
     def list_live_nodes(self, role: Role) -> dict[str, NodeIdentity]:
         """Return the live nodes that are not drained."""
@@ -112,13 +131,15 @@ class Membership:
         If most are suspended, the fault was not theirs, and their suspensions end. The next node
         that fails is then suspended alone.
         """
+        live = [self.members[key] for key in self.list_live_nodes(role)]
         live = [
-            self.members[key] for key in self.list_live_nodes(role) if key not in self.cut_off_ids
+            member
+            for member in live
+            if not (member.identity.node_id in self.cut_off_ids or member.load.is_stopping)
         ]
         suspended = list(filter(self.is_suspended, live))
         if 2 * len(suspended) > len(live):
-            for member in suspended:
-                member.suspended_until = -math.inf
+            self.end_suspensions(suspended)
         return {
             item.identity.node_id: item.identity for item in live if not self.is_suspended(item)
         }

@@ -56,6 +56,7 @@ WORKER_DISCOVERY_SECONDS = 3.0
 DISCOVERY_BACKOFF_FACTOR, MAX_DISCOVERY_SECONDS = 15, 20.0
 REDIRECT_BACKOFF_FACTOR, MAX_REDIRECT_SECONDS = 5, 0.6
 REGISTRATION_SECONDS = 10.0
+KEY_REPORT_SECONDS = 1.0
 JOIN_WARNING_SECONDS = 5.0
 # A node that cannot join waits this fraction of the time since its start, within the limits. A
 # cluster then starts quickly, and a store that returns after an outage is not overloaded by the
@@ -93,6 +94,7 @@ class LeaderLink:
         role: Role,
         get_load: Callable[[], NodeLoad],
         disks: ServerDisks | None = None,
+        get_block_keys: Callable[[], bytes] = bytes,
     ) -> None:
         self.identity = NodeIdentity(
             context.node_id,
@@ -111,7 +113,10 @@ class LeaderLink:
         self.leader_losses = Notifier()
         self.received_servers = asyncio.Event()
         self._context = context
-        self._get_load = get_load
+        self._get_load, self._get_block_keys = get_load, get_block_keys
+        self._reported_keys: bytes | None = None
+        self._key_report_time = 0.0
+        self._is_needed = False
         self._leader_address: str | None = None
         self._coordinator_addresses: list[str] = []
         self._server_set_id: tuple[int, int] | None = None
@@ -152,6 +157,13 @@ class LeaderLink:
         while True:
             await asyncio.sleep(IDLE_SECONDS)
             if not self._is_training and get_loop_time() - self._last_work_time > IDLE_SECONDS:
+                return
+
+    async def wait_until_unneeded(self) -> None:
+        """Return once no job has blocks on this node, or no leader answers."""
+        while self._is_training and get_loop_time() < self._confirmation_time + READ_TIMEOUT:
+            await self._confirmations.wait_for_notification(HEARTBEAT_TIMEOUT)
+            if not self._is_needed:
                 return
 
     async def call_coordinator(self, request: Request[Reply]) -> Reply:
@@ -341,9 +353,15 @@ class LeaderLink:
                 await list_registered_nodes(self._context.metadata, "server")
             )
 
+    def _get_unreported_keys(self) -> bytes | None:
+        if self._reported_keys is not None and get_loop_time() < self._key_report_time:
+            return None
+        keys, self._key_report_time = self._get_block_keys(), get_loop_time() + KEY_REPORT_SECONDS
+        return None if keys == self._reported_keys else keys
+
     async def _send_heartbeats(self, address: str) -> str | None:
         """Return when address stops answering as the leader, with the address that it suggests."""
-        network = self._context.network
+        network, self._reported_keys = self._context.network, None
         while True:
             unanswered_count = self._unanswered_counts.get(address, 0)
             heartbeat = Heartbeat(
@@ -355,6 +373,7 @@ class LeaderLink:
                 self._server_set_id,
                 tuple(key for key, count in self._unanswered_counts.items() if count),
                 self._speed,
+                self._get_unreported_keys(),
             )
             start_time = get_loop_time()
             try:
@@ -381,7 +400,12 @@ class LeaderLink:
                 return reply.address
             await self.binding.adopt_cluster_id(reply.cluster_id)
             self._leader_address, self._has_leader, self._version_error = address, True, None
-            self._is_training, self._speed = reply.is_training, reply.speed
+            self._is_training, self._is_needed = reply.is_training, reply.is_needed
+            self._speed = reply.speed
+            if heartbeat.block_keys is not None and not unanswered_count:
+                self._reported_keys = heartbeat.block_keys
+            elif reply.server_set is not None or unanswered_count:
+                self._reported_keys = None  # The address may have a new leader.
             if reply.server_set is not None:
                 self.blobs.server_set, self._server_set_id = reply.server_set, reply.server_set_id
                 self.received_servers.set()

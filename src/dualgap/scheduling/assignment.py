@@ -1,6 +1,10 @@
-"""Decides which worker loads and owns each block of a job."""
+"""Decides which worker loads and owns each block of a job, and which holds its spare copy.
 
-from collections.abc import Iterable, Mapping, Sequence
+Duals are stored in chunks of one owner's consecutive blocks. If many workers divide most of the
+blocks of a few, each therefore gets a consecutive range. Any other move keeps the stripes.
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -22,34 +26,37 @@ NO_WORKER = 0
 # The fixed work of a row's coordinate step, in units of the work for one nonzero.
 ROW_COST = 10
 # A worker is unbalanced if its cost differs from its quota by this fraction and one block.
-BALANCE_TOLERANCE = 0.25
-# Unowned blocks change their target when a worker lags by more than a batch.
-LOAD_TOLERANCE = 0.14
+BALANCE_TOLERANCE = 0.15
 # A worker loads its share in several batches, so that others can take the batches of a slow one.
 BATCHES_PER_SHARE = 8
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 2**21, 2**28
+# A block's most recent holders are remembered.
+MAX_COPY_COUNT = 4
+# This many workers hold the spare copies of one worker's blocks, and can finish its work.
+MAX_HELPER_COUNT = 16
 
 
 class BlockAssignment:
     """Each block has a target worker, which becomes its owner once it has loaded the block.
 
-    Until then the previous owner, if any, uses it. cached_blocks pairs a worker with blocks that
-    it probably has in memory. A share is a worker's relative throughput.
+    Until then the previous owner, if any, uses it. last_owners pairs a worker with blocks that it
+    had in an earlier job, and keeps if it still has their copies. A share is a relative throughput.
     """
 
-    def __init__(self, table: BlockTable, cached_blocks: Iterable[tuple[str, ArrayLike]]) -> None:
+    def __init__(self, table: BlockTable, last_owners: Iterable[tuple[str, ArrayLike]]) -> None:
         self._table = table
         self._costs = table.nonzero_counts + ROW_COST * table.row_counts
         self._order = interleave_indices(len(table))
         self._is_active = np.ones(len(table), bool)
         self._worker_indices = {"": NO_WORKER}
-        # Each holds a worker index for each block. A caching worker has the block but does not own
-        # it.
-        self._owners, self._targets, self._loaders, self._caching_workers = np.zeros(
+        # Each holds a worker index for each block.
+        self._owners, self._targets, self._loaders, self._last_owners = np.zeros(
             (4, len(table)), int
         )
-        for worker_id, block_ids in cached_blocks:
-            self._caching_workers[np.asarray(block_ids, int)] = self._get_index(worker_id)
+        self._copies = np.zeros((MAX_COPY_COUNT, len(table)), int)
+        self._is_orphaned = np.zeros(len(table), bool)  # Whether an owner has been removed.
+        for worker_id, block_ids in last_owners:
+            self._last_owners[np.asarray(block_ids, int)] = self._get_index(worker_id)
 
     @cached_property
     def owned_blocks(self) -> dict[str, tuple[int, ...]]:
@@ -63,10 +70,14 @@ class BlockAssignment:
         """Unlike owned_blocks, this does not sort all blocks after each change."""
         return tuple(np.flatnonzero(self._owners == self._get_index(worker_id)).tolist())
 
-    def get_costs(self) -> dict[str, float]:
-        """Return the work of a pass over each worker's own blocks."""
-        costs = np.bincount(self._owners, self._costs, len(self._worker_indices))
-        return dict(zip(self._worker_indices, costs.tolist(), strict=True))
+    def get_fractions(self) -> dict[str, float]:
+        """Return each worker's fraction of the work of a pass."""
+        costs = np.bincount(self._owners, self._costs * self._is_active, len(self._worker_indices))
+        return dict(zip(self._worker_indices, (costs / costs.sum()).tolist(), strict=True))
+
+    def compute_min_share(self, worker_count: int) -> float:
+        """Return the share with which a worker gets blocks, despite rounding and the tolerance."""
+        return min(1.0, float(3 * self._costs.max() * worker_count / self._costs.sum()))
 
     def count_unowned_blocks(self) -> int:
         return int(np.count_nonzero(self._find_unowned()))
@@ -74,21 +85,35 @@ class BlockAssignment:
     def list_loaders(self, of_unowned_blocks: bool = False) -> list[str]:
         """Return the workers that have blocks to load."""
         is_selected = self._find_unowned() if of_unowned_blocks else self._targets != self._owners
-        counts = np.bincount(self._targets[is_selected], minlength=len(self._worker_indices))
-        return [key for key, index in self._worker_indices.items() if key and counts[index]]
+        return self._list_workers(self._targets[is_selected])
+
+    def list_givers(self) -> list[str]:
+        """Return the workers that own blocks which others have yet to load."""
+        return self._list_workers(self._owners[self._targets != self._owners])
+
+    def list_unowned_blocks(self, block_ids: ArrayLike) -> list[int]:
+        ids = np.asarray(block_ids, int)
+        return list(ids[self._owners[ids] == NO_WORKER].tolist())
+
+    def add_copies(self, worker_id: str, block_ids: ArrayLike) -> None:
+        """Note that the worker has the blocks in memory or on its disk."""
+        index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
+        ids = ids[(self._copies[:, ids] != index).all(axis=0)]
+        self._copies[1:, ids], self._copies[0, ids] = self._copies[:-1, ids], index
 
     def start_load(self, worker_id: str, max_count: int | None = None) -> list[int]:
-        """Return the worker's next batch: cached blocks, else unowned ones, else moving ones."""
+        """Return the worker's next batch: retained blocks, else unowned ones, else moving ones."""
         index = self._get_index(worker_id)
         ids = np.flatnonzero(self._targets == index)
         share_bytes = self._table.byte_counts[ids].sum()
         ids = ids[self._owners[ids] != index]
         if (is_unowned := self._owners[ids] == NO_WORKER).any():
             ids = ids[is_unowned]
-        if is_unowned.any() and (is_cached := self._caching_workers[ids] == index).any():
-            ids = ids[is_cached]
+        if (is_retained := self._find_retaining_workers(ids) == index).any():
+            ids = ids[is_retained]
         else:
-            ids = ids[interleave_indices(len(ids))]
+            if 2 * self._table.byte_counts[ids].sum() > share_bytes:
+                ids = ids[interleave_indices(len(ids))]
             sizes = self._table.byte_counts[ids]
             limit = np.clip(share_bytes / BATCHES_PER_SHARE, MIN_BATCH_BYTES, MAX_BATCH_BYTES)
             ids = np.sort(ids[np.cumsum(sizes) - sizes < limit])
@@ -99,6 +124,7 @@ class BlockAssignment:
     def confirm_load(self, worker_id: str, block_ids: Sequence[int]) -> None:
         index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
         self._loaders[ids] = NO_WORKER
+        self.add_copies(worker_id, ids)
         self._targets[ids[(self._owners[ids] == NO_WORKER) & self._is_active[ids]]] = index
         self._set_owners(ids[self._targets[ids] == index], index)
 
@@ -108,6 +134,8 @@ class BlockAssignment:
 
     def remove_worker(self, worker_id: str) -> None:
         index = self._get_index(worker_id)
+        self._is_orphaned |= self._last_owners == index
+        self._copies[self._copies == index] = NO_WORKER
         self._set_owners(np.flatnonzero(self._owners == index), NO_WORKER)
         self.cancel_loads(worker_id)
 
@@ -116,45 +144,61 @@ class BlockAssignment:
         self.abandon_load(worker_id)
         np.copyto(self._targets, self._owners, where=self._targets == self._get_index(worker_id))
 
-    def return_blocks(self, worker_id: str, block_ids: ArrayLike) -> None:
-        """Make a worker the owner of blocks again, which it has kept since it owned them."""
-        index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
-        ids = ids[self._is_active[ids]]
-        self._targets[ids] = index
-        self._set_owners(ids[self._owners[ids] != index], index)
-
     def drop_blocks(self, block_ids: ArrayLike) -> None:
         """Remove blocks from the job. Later attempts omit them."""
         ids = np.asarray(block_ids, int)
         self._is_active[ids], self._targets[ids] = False, NO_WORKER
         self._set_owners(ids, NO_WORKER)
 
-    def compute_imbalance(self, shares: Mapping[str, float]) -> float:
-        """Return the fraction of all costs by which workers exceed BALANCE_TOLERANCE."""
-        weights = self._get_weights(shares)
-        costs = np.bincount(self._targets, self._costs * self._is_active, len(weights))
-        weights[(costs == 0) & (weights > 0)] = 1.0  # An idle worker may have recovered.
-        quotas = weights / weights.sum()
-        deficits, margins = quotas - costs / costs.sum(), BALANCE_TOLERANCE * quotas
-        return max(float((sign * deficits - margins).clip(0).sum()) for sign in (1, -1))
-
     def update_targets(self, shares: Mapping[str, float]) -> None:
-        """Give every block an owner as soon as possible, and only then balance the workers."""
-        weights, is_unowned = self._get_weights(shares), self._find_unowned()
-        if not is_unowned.any():
-            return self._balance_targets(self._is_active, weights, BALANCE_TOLERANCE)
-        is_waiting = is_unowned & (self._loaders == NO_WORKER)
-        is_cached = is_waiting & (weights[self._caching_workers] > 0)
-        self._targets[is_cached] = self._caching_workers[is_cached]
-        self._balance_targets(is_waiting & ~is_cached, weights, LOAD_TOLERANCE)
+        """Give every block an owner as soon as possible, and only then balance the workers.
 
-    def spread_blocks(self, block_ids: ArrayLike, shares: Mapping[str, float]) -> None:
-        """Divide those blocks that are not moving yet among shares, whatever else those own."""
-        is_selected = np.zeros_like(self._is_active)
-        is_selected[np.asarray(block_ids, int)] = True
-        is_selected &= self._targets == self._owners
-        self._targets[is_selected] = NO_WORKER
-        self._balance_targets(is_selected, self._get_weights(shares), 0.0)
+        An owner that shares omits keeps its blocks, and one with a share of 0 loses them.
+        """
+        weights = self._get_weights(shares)
+        if self._find_unowned().any():
+            ids = np.flatnonzero(self._find_unowned() & (self._loaders == NO_WORKER))
+            workers = self._find_retaining_workers(ids)
+            is_retained = weights[workers] > 0
+            self._targets[ids[is_retained]] = workers[is_retained]
+            is_selected = np.zeros_like(self._is_active)
+            is_selected[ids[~is_retained]] = True
+        else:
+            is_selected = (self._get_weights(dict.fromkeys(shares, 1.0)) > 0)[self._owners]
+        self._balance_targets(is_selected, weights, BALANCE_TOLERANCE)
+
+    def divide_blocks(
+        self, block_ids: Collection[int], worker_ids: Collection[str]
+    ) -> dict[str, list[int]]:
+        """Return equal parts for the workers that have the most copies. No state changes."""
+        ids, names = np.array(sorted(block_ids), int), sorted(worker_ids)
+        if not (len(ids) and names):
+            return {}
+        indices = np.roll([*map(self._get_index, names)], ids[0])  # Varies the order of equals.
+        counts = np.bincount(self._copies[:, ids].ravel(), minlength=len(self._worker_indices))
+        indices = indices[np.argsort(-counts[indices], kind="stable")[:MAX_HELPER_COUNT]]
+        quotas = np.bincount(indices, minlength=len(counts)) * self._costs[ids].sum() / len(indices)
+        workers = self._fill_quotas(ids, np.zeros_like(ids), quotas, np.ones(len(ids), bool))
+        parts = {
+            key: ids[workers == self._worker_indices[key]] for key in self._list_workers(workers)
+        }
+        return {key: part.tolist() for key, part in parts.items()}
+
+    def plan_spare_copies(self, worker_ids: Collection[str], seed: int) -> dict[str, Integers]:
+        """Return the blocks that each worker should fetch, so that each has a second holder."""
+        names, is_owned = sorted(worker_ids), self._owners != NO_WORKER
+        has_spare = ((self._copies != NO_WORKER) & (self._copies != self._owners)).any(axis=0)
+        ids, count = np.flatnonzero(is_owned & ~has_spare), min(MAX_HELPER_COUNT, len(names) - 1)
+        if count < 1:
+            return {}
+        ranks = self._get_weights({key: rank for rank, key in enumerate(names)}).astype(int)
+        positions = (self._compute_ranges(ids) + seed * GOLDEN_RATIO) % 1
+        # Neighbouring ids often fail together, so the holders are spread over all ids.
+        distances = 1 + (positions * count).astype(int) * (len(names) - 1) // count
+        holders = (ranks[self._owners[ids]] + distances) % len(names)
+        ends = np.cumsum(np.bincount(holders, minlength=len(names)))
+        parts = np.split(ids[np.argsort(holders, kind="stable")], ends[:-1])
+        return {key: part for key, part in zip(names, parts, strict=True) if len(part)}
 
     def _balance_targets(self, is_selected: Flags, weights: Floats, tolerance: float) -> None:
         """Bring each worker's cost among the selected blocks within tolerance of its quota."""
@@ -175,33 +219,75 @@ class BlockAssignment:
         changes *= -net_deficit / (changes.sum() or 1.0)
         changes[is_unbalanced] = deficits[is_unbalanced]
         quotas += changes - deficits
-        # Each worker rounds differently, so that changes of less than a block have their effect.
-        roundings = 0.01 + 0.98 * (np.arange(len(weights)) * GOLDEN_RATIO % 1)
         # A worker above its quota releases the blocks that are cheapest to move, and then those of
         # the partitions of which it has the largest fraction.
-        partitions = self._table.partition_indices[ids]
-        caching_workers = np.where(
-            (owners != targets) & (owners != NO_WORKER), owners, self._caching_workers[ids]
-        )
-        is_cheap = (owners != targets) | (deficits > margins)[caching_workers]
-        order = np.argsort(compute_positions(partitions, targets) + is_cheap)
-        new_targets = np.zeros_like(targets)
-        for candidates in (targets, caching_workers):
-            indices = order[new_targets[order] == NO_WORKER]
-            workers, sizes = candidates[indices], costs[indices]
-            fits = sum_preceding(workers, sizes) + sizes * roundings[workers] < quotas[workers]
-            new_targets[indices[fits]] = workers[fits]
-            quotas -= np.bincount(workers[fits], sizes[fits], len(quotas))
-        if len(indices := np.flatnonzero(new_targets == NO_WORKER)):
-            indices = indices[np.argsort(compute_positions(partitions[indices]))]
-            sizes = costs[indices]
-            midpoints = (np.cumsum(sizes) - sizes / 2) / sizes.sum()
-            new_targets[indices] = cut_stripes(midpoints, quotas.clip(1e-9) * (changes > 0))
-        self._targets[ids] = new_targets
+        is_cheap = (owners != targets) | (deficits > margins)[self._copies[:, ids]].any(axis=0)
+        positions = compute_positions(self._table.partition_indices[ids], targets)
+        order = np.argsort(positions + is_cheap)
+        ids, targets = ids[order], targets[order]
+        targets *= self._take_quotas(ids, targets, quotas)
+        quotas = quotas.clip(1e-9) * (changes > 0)
+        is_small = 2 * quotas.sum() < (fractions * self._costs.sum())[changes > 0].sum()
+        last_owners = self._last_owners[ids]
+        released = np.bincount(last_owners, self._costs[ids] * (targets == NO_WORKER), len(weights))
+        is_leaving = 2 * released > np.bincount(self._last_owners, self._costs, len(weights))
+        is_consecutive = is_small & is_leaving[last_owners] & (last_owners != NO_WORKER)
+        self._targets[ids] = self._fill_quotas(ids, targets, quotas, is_consecutive)
+
+    def _fill_quotas(
+        self, ids: Integers, workers: Integers, quotas: Floats, is_consecutive: Flags
+    ) -> Integers:
+        """Complete workers, which has one for each of ids. Those that have a copy are preferred."""
+        is_receiver = quotas > 0
+        for copies in *filter(np.any, self._copies[:, ids]), np.zeros_like(ids):
+            indices = np.flatnonzero((workers == NO_WORKER) & (is_receiver[copies] | ~copies.any()))
+            indices = indices[np.argsort(ids[indices])]
+            ranged, striped = indices[is_consecutive[indices]], indices[~is_consecutive[indices]]
+            offsets = self._last_owners[ids[ranged]] * GOLDEN_RATIO
+            striped = striped[interleave_indices(len(striped))]
+            positions = [
+                (self._compute_ranges(ids[ranged]) + offsets) % 1,
+                compute_positions(self._table.partition_indices[ids[striped]], copies[striped]),
+            ]
+            indices = np.concatenate([ranged, striped])[np.argsort(np.concatenate(positions))]
+            if copies.any():
+                fits = self._take_quotas(ids[indices], copies[indices], quotas)
+                workers[indices] = copies[indices] * fits
+            elif len(indices):
+                sizes = self._costs[ids[indices]]
+                midpoints = (np.cumsum(sizes) - sizes / 2) / sizes.sum()
+                workers[indices] = cut_stripes(midpoints, quotas.clip(1e-9) * is_receiver)
+        return workers
+
+    def _take_quotas(self, ids: Integers, workers: Integers, quotas: Floats) -> Flags:
+        """Return which of ids fit their workers' quotas, in order, and subtract their costs."""
+        # Each worker rounds differently, so that changes of less than a block have their effect.
+        sizes, roundings = self._costs[ids], 0.01 + 0.98 * (workers * GOLDEN_RATIO % 1)
+        fits = sum_preceding(workers, sizes) + sizes * roundings < quotas[workers]
+        quotas -= np.bincount(workers[fits], sizes[fits], len(quotas))
+        return np.asarray(fits)
+
+    def _compute_ranges(self, ids: Integers) -> Floats:
+        """Return the position in [0, 1) of each of the ascending ids among its last owner's."""
+        owners, sizes = self._last_owners[ids], self._costs[ids]
+        totals = np.bincount(owners, sizes)[owners]
+        return np.asarray((sum_preceding(owners, sizes) + sizes / 2) / totals)
+
+    def _find_retaining_workers(self, ids: Integers) -> Integers:
+        """Return the worker that has kept each unowned block since an earlier job, if any."""
+        workers = self._last_owners[ids]
+        is_retained = (self._copies[:, ids] == workers).any(axis=0) & ~self._is_orphaned[ids]
+        return np.asarray(workers * (is_retained & (self._owners[ids] == NO_WORKER)))
 
     def _set_owners(self, block_ids: Integers, index: int) -> None:
-        self._caching_workers[block_ids], self._owners[block_ids] = self._owners[block_ids], index
+        self._owners[block_ids] = index
+        if index != NO_WORKER:
+            self._last_owners[block_ids] = index
         self.__dict__.pop("owned_blocks", None)
+
+    def _list_workers(self, indices: Integers) -> list[str]:
+        counts = np.bincount(indices, minlength=len(self._worker_indices))
+        return [key for key, index in self._worker_indices.items() if key and counts[index]]
 
     def _find_unowned(self) -> Flags:
         return np.asarray(self._is_active & (self._owners == NO_WORKER))

@@ -1,7 +1,5 @@
 """What a leader remembers about the workers from job to job."""
 
-from collections.abc import Mapping
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -12,29 +10,31 @@ from dualgap.training.block_table import ABSENT_BLOCK, BlockTable
 
 
 class WorkerHistory:
-    """round_seconds is by model. lost_rounds is the cost of imbalance since blocks last moved."""
+    """round_seconds is by model. spare_copies has the blocks that each worker has yet to fetch."""
 
     def __init__(self) -> None:
         self.round_seconds: dict[str, float] = {}
-        self.lost_rounds = 0.0
         self.throughput = Throughput()
+        self.spare_copies: dict[str, tuple[BlockTable, Integers]] = {}
         self._block_keys: dict[NodeIdentity, bytearray] = {}
 
     def record_blocks(self, worker: NodeIdentity, keys: NDArray[np.uint64]) -> None:
         """Note that worker has the blocks with these keys in memory."""
         self._block_keys.setdefault(worker, bytearray()).extend(keys.tobytes())
 
-    def take_blocks(
-        self, table: BlockTable, workers: Mapping[str, NodeIdentity]
-    ) -> list[tuple[str, Integers]]:
-        """Return and forget the recorded blocks, as ids in table. The job records its own later.
-
-        The worker id is empty for the blocks of a process that is not among workers.
-        """
+    def take_blocks(self, table: BlockTable) -> dict[NodeIdentity, Integers]:
+        """Return and forget the recorded blocks, as ids in table. The job records its own later."""
         block_keys, self._block_keys = self._block_keys, {}
-        pairs = []
-        for worker, keys in block_keys.items():
-            block_ids = table.find_blocks(np.frombuffer(keys, np.uint64))
-            worker_id = worker.node_id if workers.get(worker.node_id) == worker else ""
-            pairs.append((worker_id, block_ids[block_ids != ABSENT_BLOCK]))
-        return pairs
+        return {worker: find_block_ids(table, keys) for worker, keys in block_keys.items()}
+
+    def queue_spare_copies(self, table: BlockTable, block_ids: dict[str, Integers]) -> None:
+        """Replace the queue, unless it is that of a much larger job."""
+        pending_table = next((item for item, _ in self.spare_copies.values()), table)
+        if 2 * table.byte_counts.sum() >= pending_table.byte_counts.sum():
+            self.spare_copies = {key: (table, ids) for key, ids in block_ids.items()}
+
+
+def find_block_ids(table: BlockTable, keys: bytes | bytearray) -> Integers:
+    """Return the ids of those uint64 keys that table has."""
+    block_ids = table.find_blocks(np.frombuffer(keys, np.uint64))
+    return np.asarray(block_ids[block_ids != ABSENT_BLOCK])

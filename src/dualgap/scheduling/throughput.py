@@ -1,75 +1,51 @@
 """Estimates each worker's throughput relative to the median, which sets its share of the rows."""
 
-import math
 import statistics
-from collections import Counter, deque
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
-# Time differences below these are scheduling noise.
-NOISE_SECONDS, LOAD_NOISE_SECONDS = 0.05, 0.5
-# About a third of an attempt does not shrink with the rows, so shares differ more than times do.
-SHARE_EXPONENT = 1.5
-# An estimate is the median of the last MAX_SAMPLE_COUNT attempts, unless the last SAMPLE_COUNT all
-# lie far on one side of it.
-SAMPLE_COUNT, MAX_SAMPLE_COUNT = 2, 9
-# This many standard errors of a worker's deviation are attributed to chance.
-STANDARD_ERROR_COUNT = 1.5
-# The standard deviation of a sample, until consecutive attempts have been compared.
-INITIAL_NOISE = 0.55
-# A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
-MIN_SHARE, MAX_SHARE = 0.25, 1.3
-SLOW_SHARE = 0.5
-# Workers without a share get PROBE_SHARE once their idle time amounts to IDLE_ROUNDS of all others.
-IDLE_ROUNDS, PROBE_SHARE, MIN_SPEED = 4, 0.3, 1e-3
-# One missed attempt does not measure a speed. MISSED_SPEED marks such a worker, also for later
-# leaders, and its probe comes after at most MISSED_IDLE_ROUNDS.
-MISSED_IDLE_ROUNDS, MISSED_SPEED = 6, 2e-3
-# Loads compete with an import and with each other, so only a large difference is the worker's own.
-LOAD_NOISE_FACTOR = 3.0
+# Time differences below this are scheduling noise.
+NOISE_SECONDS = 0.05
+# Even the slowest worker keeps rows, which show when it has recovered. A fast one needs memory.
+MIN_SHARE, SLOW_SHARE, MAX_SHARE = 0.05, 0.5, 1.3
+# A speed changes once the delays of consecutive attempts add up to a deadline. A single one counts
+# for at most MAX_DELAY of it, and an attempt within TOLERANCE of the median ends the series.
+MAX_DELAY, TOLERANCE = 0.5, 0.15
+# A worker without a report is assumed to have this fraction of its estimated speed.
+MISSED_SPEED_FACTOR = 0.25
 
 
-def estimate_speed(samples: Sequence[float], noise: float) -> float:
-    """samples are logarithms of speeds, oldest first, with the standard deviation noise."""
-    median = min(statistics.median_high(samples), max(statistics.median_low(samples), 0.0))
-    margin, recent = STANDARD_ERROR_COUNT * noise, list(samples)[-SAMPLE_COUNT:]
-    deviation = math.copysign(max(0.0, abs(median) - margin / math.sqrt(len(samples))), median)
-    return math.exp(min(max(recent) + margin, max(min(recent) - margin, deviation)))
+class AttemptTime(NamedTuple):
+    """row_seconds is the time that depends on the rows, for a share of 1."""
+
+    fixed_seconds: float
+    row_seconds: float
+
+
+class _Sample(NamedTuple):
+    """delay is in deadlines, and negative for an early worker. With speed, it would be on time."""
+
+    delay: float
+    speed: float
 
 
 class Throughput:
-    """A worker's loads provide its estimate until it has taken part in an attempt."""
-
     def __init__(self) -> None:
         self._speeds: dict[str, float] = {}
-        self._samples: dict[str, deque[float]] = {}
-        self._noise = INITIAL_NOISE
+        self._series: dict[str, list[_Sample]] = {}
         self._loads: dict[str, tuple[int, float]] = {}
-        self._idle_counts = Counter[str]()
 
-    def get_speed(self, worker_id: str) -> float | None:
-        """Return the estimate from attempts, if there is one."""
-        return self._speeds[worker_id] if worker_id in self._samples else None
+    def get_speed(self, worker_id: str) -> float:
+        return self._speeds.get(worker_id, 1.0)
 
-    def restore_speed(self, worker_id: str, speed: float) -> None:
-        """Adopt a result of an earlier leader's get_speed."""
-        self.reset_speed(worker_id, speed)
-        if speed > PROBE_SHARE:
-            self._samples[worker_id].extend([math.log(speed)] * MAX_SAMPLE_COUNT)
+    def set_speed(self, worker_id: str, speed: float) -> None:
+        self._speeds[worker_id] = min(MAX_SHARE, max(MIN_SHARE, speed))
+        self._series.pop(worker_id, None)
 
     def compute_shares(self, worker_ids: Collection[str]) -> dict[str, float]:
-        """Return a share for each worker. At least half of them are positive."""
-        seconds_per_byte = self.estimate_load_seconds(1)
-        for worker_id in self._loads.keys() - self._samples.keys():
-            byte_count, seconds = self._loads[worker_id]
-            typical_seconds = byte_count * seconds_per_byte + LOAD_NOISE_SECONDS
-            speed = typical_seconds / (seconds + LOAD_NOISE_SECONDS)
-            change = speed / self._speeds.get(worker_id, 1.0)
-            if not 1 / LOAD_NOISE_FACTOR <= change <= LOAD_NOISE_FACTOR:
-                self._speeds[worker_id] = speed
-        speeds = {worker_id: self._speeds.get(worker_id, 1.0) for worker_id in worker_ids}
-        median = statistics.median_high(speeds.values() or [1.0])
-        shares = {key: speed / median for key, speed in speeds.items()}
-        return {key: min(MAX_SHARE, share) * (share >= MIN_SHARE) for key, share in shares.items()}
+        """Every share is positive, and their median is 1."""
+        median = statistics.median_high([*map(self.get_speed, worker_ids)] or [1.0])
+        return {key: min(MAX_SHARE, self.get_speed(key) / median) for key in worker_ids}
 
     def estimate_load_seconds(self, byte_count: float) -> float:
         """Return the time in which the median worker fetches byte_count bytes; 0 if unknown."""
@@ -81,35 +57,33 @@ class Throughput:
             total_count, total_seconds = self._loads.get(worker_id, (0, 0.0))
             self._loads[worker_id] = total_count + byte_count, total_seconds + seconds
 
-    def record_attempt(self, seconds: Mapping[str, float]) -> None:
-        """seconds has each worker's time for an attempt on an equal share."""
-        median, changes = statistics.median_low(seconds.values()), []
-        for worker_id, worker_seconds in seconds.items():
-            ratio = (median + NOISE_SECONDS) / (worker_seconds + NOISE_SECONDS)
-            samples = self._samples.setdefault(worker_id, deque(maxlen=MAX_SAMPLE_COUNT))
-            samples.append(SHARE_EXPONENT * math.log(ratio))
-            if len(samples) > 1:
-                changes.append(abs(samples[-1] - samples[-2]))
-        # The median difference of two normal samples is 0.95 standard deviations.
-        self._noise = (self._noise + statistics.median_high(changes or [self._noise])) / 2
-        for worker_id in seconds:
-            # One sample ends a probe, whatever the noise.
-            noise = 0.0 if self._speeds.get(worker_id) == PROBE_SHARE else self._noise
-            self._speeds[worker_id] = estimate_speed(self._samples[worker_id], noise)
-        idle_ids = [key for key in self._speeds.keys() - seconds if self._speeds[key] < PROBE_SHARE]
-        for worker_id in idle_ids:
-            self._idle_counts[worker_id] += len(idle_ids)
-            limit = IDLE_ROUNDS * len(seconds)
-            if self._speeds[worker_id] == MISSED_SPEED:
-                limit = min(limit, MISSED_IDLE_ROUNDS * len(idle_ids))
-            if self._idle_counts[worker_id] >= limit:
-                self.reset_speed(worker_id, PROBE_SHARE)
+    def record_attempt(self, times: Mapping[str, AttemptTime], deadline_seconds: float) -> None:
+        shares = self.compute_shares(times)
+        self._speeds.update(shares)
+        seconds = {
+            key: time.fixed_seconds + shares[key] * time.row_seconds + NOISE_SECONDS
+            for key, time in times.items()
+        }
+        median = statistics.median_low(seconds.values())
+        for worker_id, time in times.items():
+            share, delay = shares[worker_id], seconds[worker_id] - median
+            speed = (median - time.fixed_seconds) / (time.row_seconds + NOISE_SECONDS)
+            speed = min(MAX_SHARE, speed)
+            if delay > TOLERANCE * median:
+                self._add_sample(worker_id, delay / deadline_seconds, min(share, speed))
+            elif speed > share + TOLERANCE:
+                self._add_sample(worker_id, (1 - speed / share) * median / deadline_seconds, speed)
+            else:
+                self._series.pop(worker_id, None)
 
-    def record_missed_attempt(self, worker_id: str) -> None:
-        """A worker that was already slow or in a probe gets no early probe."""
-        was_slow = self._speeds.get(worker_id, 1.0) <= PROBE_SHARE
-        self.reset_speed(worker_id, MIN_SPEED if was_slow else MISSED_SPEED)
+    def record_missed_attempt(self, worker_id: str, delay: float) -> None:
+        """delay is in deadlines."""
+        self._add_sample(worker_id, delay, MISSED_SPEED_FACTOR * self.get_speed(worker_id))
 
-    def reset_speed(self, worker_id: str, speed: float) -> None:
-        self._speeds[worker_id], self._idle_counts[worker_id] = speed, 0
-        self._samples[worker_id] = deque(maxlen=MAX_SAMPLE_COUNT)
+    def _add_sample(self, worker_id: str, delay: float, speed: float) -> None:
+        series = self._series.setdefault(worker_id, [])
+        if series and series[-1].delay * delay < 0:
+            series.clear()
+        series.append(_Sample(delay, speed))
+        if sum(min(MAX_DELAY, abs(item.delay)) for item in series) >= 1:
+            self.set_speed(worker_id, statistics.median_low(item.speed for item in series))

@@ -55,7 +55,6 @@ class Attempt:
         self.included: dict[str, WorkerResult] = {}
         self.reports: dict[str, WorkerResult] = {}
         # The owners whose calls were still running when the attempt no longer needed them.
-        self.missed_ids: list[str] = []
         self.failures: dict[str, TransferFailure] = {}
         self._included_by_owner = defaultdict[str, dict[str, tuple[int, ...]]](dict)
 

@@ -9,8 +9,10 @@ SLOWEST_WORKER_COUNT = 3
 
 
 def compute_median_phases(reports: Sequence[WorkerResult]) -> dict[str, float]:
-    names = reports[0].phase_seconds if reports else {}
-    return {key: statistics.median(item.phase_seconds[key] for item in reports) for key in names}
+    """An owner that was interrupted in a scan lacks the last phases."""
+    phases = [report.phase_seconds for report in reports]
+    names = max(phases, key=len, default={})
+    return {key: statistics.median(item.get(key, 0.0) for item in phases) for key in names}
 
 
 def sum_traffic(reports: Sequence[WorkerResult]) -> dict[str, int]:

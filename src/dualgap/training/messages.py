@@ -50,10 +50,6 @@ class CacheBlocks(Request[bytes], frozen=True):
     blocks: tuple[Block, ...]
 
 
-class ListCachedBlocks(Request[bytes], frozen=True):
-    """Leader to worker: the keys of the blocks on its disk, as uint64. They are not verified."""
-
-
 class LoadBlocks(Request[LoadReport], frozen=True):
     """Leader to worker: load rows and committed duals in the background, for later attempts.
 

@@ -1,6 +1,7 @@
 """The worker: holds blocks in memory and runs the leader's newest attempt on them."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable
 from functools import partial
@@ -23,7 +24,6 @@ from dualgap.storage.digests import Digest
 from dualgap.training.messages import (
     CacheBlocks,
     CancelTask,
-    ListCachedBlocks,
     LoadBlocks,
     LoadReport,
     PreloadBlocks,
@@ -45,6 +45,8 @@ from dualgap.worker.tasks import WorkerTasks
 ROW_RETENTION_SECONDS = 12 * 3600.0
 # Loads run one at a time. A preload is cancelled once the load of a job has taken this long.
 MAX_PRELOAD_WAIT_SECONDS = 1.0
+# A preempted instance or a Kubernetes pod has at least 30 s after SIGTERM.
+HANDOVER_TIMEOUT = 20
 
 
 class Worker:
@@ -55,7 +57,8 @@ class Worker:
     ) -> None:
         self._context = context
         self._disk = cache_disk
-        self._link = LeaderLink(context, "worker", self._get_load)
+        self._link = LeaderLink(context, "worker", self._get_load, None, self._get_block_keys)
+        self._is_stopping = False
         self.blobs = self._link.blobs
         self._block_cache = BlockCache(cache_disk, self.blobs, caches_blocks)
         self._store = RowStore(context, self.blobs, self._block_cache)
@@ -73,7 +76,6 @@ class Worker:
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(PreloadBlocks, self._preload_blocks)
         context.router.add_handler(CacheBlocks, self._cache_blocks)
-        context.router.add_handler(ListCachedBlocks, self._list_cached_blocks)
         context.router.add_handler(RunAttempt, self._run_attempt)
         context.router.add_handler(RunTask, self._run_task)
         context.router.add_handler(CancelTask, self._attempt.cancel_task)
@@ -87,6 +89,13 @@ class Worker:
             await gather_results(
                 [self._link.run(), self._release_idle_rows(), self._register_files(), expiry]
             )
+
+    async def hand_over_blocks(self) -> None:
+        """Keep working until other workers have the running job's blocks. run must continue."""
+        self._is_stopping = True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HANDOVER_TIMEOUT):
+                await self._link.wait_until_unneeded()
 
     def _release_segments(self, segments: set[Digest]) -> None:
         blocks = self._store.blocks
@@ -114,10 +123,14 @@ class Worker:
                 await self._discard_rows(lambda _: True)
 
     def _get_load(self) -> NodeLoad:
-        try:
-            return NodeLoad(self._disk.get_free_byte_count())
-        except OSError:  # The disk holds only a cache.
-            return NodeLoad()
+        free_byte_count = 0
+        with contextlib.suppress(OSError):  # The disk holds only a cache.
+            free_byte_count = self._disk.get_free_byte_count()
+        return NodeLoad(free_byte_count, is_stopping=self._is_stopping)
+
+    def _get_block_keys(self) -> bytes:
+        keys = {*self._block_cache.list_keys(), *self._store.blocks}
+        return np.sort(np.fromiter(keys, np.uint64, len(keys))).tobytes()
 
     async def _start_load(self) -> float:
         # The request can overtake the reply to this process's first heartbeat.
@@ -185,9 +198,6 @@ class Worker:
         store_ranges = partial(self._block_cache.store_ranges, ranges, READ_TIMEOUT)
         keys = await self._link.run_with_current_servers(store_ranges)
         return np.array(keys, np.uint64).tobytes()
-
-    async def _list_cached_blocks(self, request: ListCachedBlocks) -> bytes:
-        return np.array(self._block_cache.list_keys(), np.uint64).tobytes()
 
     async def _run_attempt(self, request: RunAttempt) -> WorkerResult | TransferFailure:
         return await self._run_task(RunTask(request, ()))

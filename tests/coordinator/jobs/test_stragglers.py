@@ -7,10 +7,7 @@ import pytest
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from dualgap.scheduling.throughput import IDLE_ROUNDS
 from dualgap.training.messages import ResendUpdate, RunAttempt
-from dualgap.worker.job import WorkerJob
-from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -26,8 +23,8 @@ CONSTANTS = {
 class Experiment:
     """calls holds (address, request, reply) for each answered call."""
 
-    def __init__(self, monkeypatch, seed=0):
-        options = {"activities": (), "initial_partitions": ("large",), "read_seconds": 50.0}
+    def __init__(self, monkeypatch, seed=0, partition="large"):
+        options = {"activities": (), "initial_partitions": (partition,), "read_seconds": 50.0}
         scenario = Scenario(seed, worker_count=WORKER_COUNT, constants=CONSTANTS, **options)
         self.simulation = Simulation(scenario)
         self.cluster, self.states = self.simulation.cluster, self.simulation.history.states
@@ -35,9 +32,9 @@ class Experiment:
         self.cluster.bus.reply_observers.append(lambda *call: self.calls.append(call))
         evict_worker = WorkerPool._evict_worker
 
-        def record_eviction(pool, worker_id, reason):
+        def record_eviction(pool, worker_id, *arguments):
             self.evicted_ids.append(worker_id)
-            evict_worker(pool, worker_id, reason)
+            evict_worker(pool, worker_id, *arguments)
 
         monkeypatch.setattr(WorkerPool, "_evict_worker", record_eviction)
 
@@ -74,25 +71,6 @@ class Experiment:
 @pytest.fixture
 def experiment(monkeypatch):
     return Experiment(monkeypatch)
-
-
-def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
-    async def start_late(job, *arguments):
-        """A simulated thread runs at once, so the time limit must arrive before it starts."""
-        await asyncio.sleep(1.35 * (asyncio.get_running_loop().name == "worker-0"))
-        return await run_attempt(job, *arguments)
-
-    async def run_jobs():
-        await experiment.run_job("first")
-        rounds = await experiment.run_job("second", gap=0.05)
-        assert [record.included_workers for record in rounds[:2]] == [WORKER_COUNT - 1] * 2
-
-    run_attempt = WorkerJob._run_attempt
-    monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
-    monkeypatch.setattr("dualgap.worker.attempt_control.MIN_PASS_FRACTION", 0.001)
-    experiment.slow_down_worker(lambda _: True, factor=20)
-    experiment.simulation.run_scenario(run_jobs)
-    assert not experiment.evicted_ids
 
 
 def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experiment):
@@ -176,58 +154,3 @@ def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):
 
     experiment.cluster.bus.rules.append(pause_server)
     experiment.simulation.run_scenario(run_job)
-
-
-def count_workers_after_missed_attempt(experiment, delay, job_count):
-    """Return included_workers of all rounds. The fourth RunAttempt of worker-0 has the delay."""
-    counts = []
-
-    def delay_announcement(source, target, name):
-        is_delayed = (target, name) == ("worker-0", "RunAttempt") and not counts
-        return delay if is_delayed and experiment.states[-1].jobs[-1].round_count == 3 else 0
-
-    async def run_jobs():
-        for index in range(job_count):
-            rounds = await experiment.run_job(f"job-{index}", gap=1e-6)
-            counts.extend(record.included_workers for record in rounds)
-
-    experiment.cluster.bus.rules.append(delay_announcement)
-    experiment.simulation.run_scenario(run_jobs)
-    return counts
-
-
-@pytest.mark.parametrize("delay", [5.0, LOST], ids=["delayed", "dropped"])
-def test_worker_that_misses_an_attempt_loses_its_share_until_a_probe(
-    experiment, monkeypatch, delay
-):
-    # Half of all losses would also reset the connection, which is a failed call and not a miss.
-    monkeypatch.setattr(experiment.cluster.bus, "reset_call", lambda *arguments: None)
-    counts = count_workers_after_missed_attempt(experiment, delay, job_count=3)
-    assert counts[2:4] == [WORKER_COUNT, WORKER_COUNT - 1]
-    assert counts[5:9] == [WORKER_COUNT - 1] * 4
-    assert WORKER_COUNT in counts[9 : 9 + IDLE_ROUNDS * (WORKER_COUNT - 1)]
-    assert not experiment.evicted_ids
-
-
-def test_worker_that_misses_an_attempt_gets_a_probe_within_the_job(experiment):
-    counts = count_workers_after_missed_attempt(experiment, 5.0, job_count=1)
-    assert counts[5:9] == [WORKER_COUNT - 1] * 4
-    assert WORKER_COUNT in counts[9:]
-
-
-def test_new_leader_knows_the_slow_worker(experiment):
-    async def run_jobs():
-        await experiment.run_job("first", gap=0.05)
-        (leader,) = experiment.cluster.list_leaders()
-        await asyncio.sleep(1.0)
-        leader.begin_outage(loses_power=False)
-        await wait_until(experiment.cluster.list_leaders)
-        leader.end_outage()
-        rounds = await experiment.run_job("second", gap=0.05)
-        assert rounds[0].included_workers == WORKER_COUNT - 1
-        assert rounds[0].elapsed_seconds < 0.5
-
-    experiment.cluster.bus.rules.append(
-        lambda source, target, name: 5.0 * ((target, name) == ("worker-0", "RunAttempt"))
-    )
-    experiment.simulation.run_scenario(run_jobs)

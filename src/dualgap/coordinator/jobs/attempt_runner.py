@@ -12,19 +12,16 @@ from dualgap.coordinator.jobs.shard_pool import ShardPool
 from dualgap.coordinator.jobs.task_runner import TaskRunner
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import CallTimeoutError, UnavailableError
+from dualgap.errors import UnavailableError
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.deadlines import AttemptTimes
-from dualgap.scheduling.throughput import MIN_SPEED
-from dualgap.scheduling.timing import Timing, compute_time_limit, count_quorum, extrapolate_seconds
+from dualgap.scheduling.timing import Timing, compute_time_limit, extrapolate_seconds
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.storage.digests import Digest
 from dualgap.training.attempt import NO_WORKER, Attempt, Task
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import Phase, RunAttempt
 
-# A worker that completes less of its rows is very slow.
-MIN_FRACTION = 0.5
 # A pass awaits a worker twice as long for each pass in a row that it has missed, so none starves.
 MAX_WAIT_FACTOR = 4
 
@@ -57,9 +54,9 @@ class AttemptRunner:
         """
         pool, timing, get_time = self._pool, self._timing, self._term.context.get_monotonic_time
         wait_start_time = get_time()
-        await self._wait_for_owners(phase)
+        await pool.wait_for_owners(needs_all_blocks=phase == "statistics")
         self._shards.assign_servers(pool.manifest)
-        owned_blocks, costs = pool.scheduler.owned_blocks, pool.scheduler.get_costs()
+        owned_blocks, costs = pool.scheduler.owned_blocks, pool.scheduler.get_fractions()
         groups, selected_ids, selected = {}, {}, None if block_ids is None else set(block_ids)
         for worker_id, owned_ids in owned_blocks.items():
             if selected is not None:
@@ -95,10 +92,7 @@ class AttemptRunner:
             self._add_unowned_blocks(attempt, block_ids)
         await self._run_tasks(attempt, costs)
         self._record_failures(attempt)
-        if attempt.reports and selected_ids in ({}, owned_blocks):
-            self._record_times(attempt, costs)
-        pool.return_blocks()
-        pool.rebalance_blocks()
+        pool.finish_attempt(attempt)
         is_incomplete = phase == "statistics" and attempt.has_missing_blocks()
         if is_incomplete or (attempt.tasks and not attempt.included):
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
@@ -163,16 +157,6 @@ class AttemptRunner:
             ]
             timing.record_pass_limit(compute_time_limit(times, len(attempt.groups)))
 
-    async def _wait_for_owners(self, phase: Phase) -> None:
-        """Rows that two passes in a row omit cost several rounds, and other phases need all."""
-        pool, count_unowned = self._pool, self._pool.scheduler.count_unowned_blocks
-        await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds())
-        await pool.wait_for_moves()
-        max_count = pool.table.current_count // 2 if phase == "pass" else 0
-        await pool.wait_until(
-            lambda: count_unowned() <= max_count and not pool.lacks_memory(), math.inf
-        )
-
     def _record_failures(self, attempt: Attempt) -> None:
         """Blame a server that many workers cannot reach, and workers that fail alone."""
         pool = self._pool
@@ -188,23 +172,3 @@ class AttemptRunner:
         for worker_id, failure in attempt.failures.items():
             is_own_fault = has_substitute and not failure.is_storage_full
             pool.record_error(worker_id, failure.create_error(), is_own_fault)
-        for worker_id in attempt.missed_ids if attempt.request.phase == "pass" else ():
-            self._term.worker_history.throughput.record_missed_attempt(worker_id)
-            pool.record_error(worker_id, CallTimeoutError("the attempt closed without its report"))
-
-    def _record_times(self, attempt: Attempt, costs: Mapping[str, float]) -> None:
-        request, results = attempt.request, attempt.reports
-        mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
-        throughput = self._term.worker_history.throughput
-        # A worker with several groups has paid for moved blocks, which must not cause more moves.
-        seconds = {
-            worker_id: extrapolate_seconds(result, mean_cost / costs[worker_id])
-            for worker_id, result in results.items()
-            if len(attempt.groups[worker_id]) == 1
-        }
-        if len(seconds) >= count_quorum(len(attempt.groups)):
-            throughput.record_attempt(seconds)
-        for worker_id, result in results.items():
-            # Most of its blocks move now, and the first passes would suffer most from their return.
-            if request.phase == "statistics" and result.completed_fraction < MIN_FRACTION:
-                throughput.reset_speed(worker_id, MIN_SPEED)

@@ -50,6 +50,9 @@ class Preloader:
         self._sender: asyncio.Task[None] | None = None
         self._tasks = TaskSet()
 
+    def is_active(self) -> bool:
+        return bool(self._queues) or not all(call.done() for call in self._calls.values())
+
     def queue_blocks(self, request: AnnounceBlocks) -> None:
         """Queue each block for the worker in whose stripe it is."""
         if not self._shares:

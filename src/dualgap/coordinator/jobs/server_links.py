@@ -8,9 +8,8 @@ from collections.abc import Callable, Collection, Sequence
 from itertools import starmap
 
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import CallTimeoutError, DualgapError
-from dualgap.membership.heartbeats import GetIdentity, ListReachableNodes, NodeIdentity
-from dualgap.membership.liveness import Member
+from dualgap.errors import DualgapError
+from dualgap.membership.heartbeats import ListReachableNodes, NodeIdentity
 from dualgap.runtime.concurrency import gather_results
 
 logger = logging.getLogger(__name__)
@@ -67,26 +66,16 @@ class LinkMonitor:
         )
 
     async def _find_exited_servers(self) -> None:
-        """Unlike a timeout, a refused connection needs no allowance for a stall."""
-        membership, network = self._membership, self._term.context.network
-
-        async def probe_server(member: Member, timeout: float) -> None:
-            heartbeat_time = member.last_heartbeat_time
-            if membership.is_live(member):
-                try:
-                    await network.call(member.identity.address, GetIdentity(), timeout)
-                except DualgapError as error:
-                    is_current = member.last_heartbeat_time == heartbeat_time
-                    member.has_exited = is_current and not isinstance(error, CallTimeoutError)
-
+        membership = self._membership
         while True:
             await asyncio.sleep(self._term.get_tick_seconds())
             timeout = LATE_HEARTBEAT_FACTOR * membership.get_heartbeat_seconds()
-            servers = membership.list_members("server")
-            late = (
-                item for item in servers if membership.time > item.last_heartbeat_time + timeout
+            await gather_results(
+                self._term.probe_exit(member, timeout)
+                for member in membership.list_members("server")
+                if membership.time > member.last_heartbeat_time + timeout
+                and membership.is_live(member)
             )
-            await gather_results(probe_server(member, timeout) for member in late)
 
     async def _find_broken_links(self) -> None:
         interval = MIN_PROBE_INTERVAL

@@ -94,7 +94,6 @@ class TaskRunner:
                 await pool.changes.wait_for_notification(
                     remaining + 0.001 if 0 < remaining < timeout else timeout
                 )
-        attempt.missed_ids += filter(attempt.groups.__contains__, attempt.pending_tasks)
         attempt.pending_tasks.clear()
         return late_seconds
 
@@ -108,12 +107,6 @@ class TaskRunner:
         membership = self._term.membership
         seconds = membership.time - membership.members[worker_id].last_heartbeat_time
         return seconds > membership.min_absence_seconds
-
-    def _divide_blocks(self, block_ids: list[int], worker_ids: list[str]) -> dict[str, list[int]]:
-        count = min(16, len(block_ids), len(worker_ids))
-        chosen = random.Random(block_ids[0]).sample(worker_ids, count)
-        bounds = [len(block_ids) * index // count for index in range(count + 1)]
-        return {key: block_ids[bounds[i] : bounds[i + 1]] for i, key in enumerate(chosen)}
 
     def _check_workers(self) -> None:
         self._pool.update_workers()
@@ -179,7 +172,7 @@ class TaskRunner:
             and not self._is_silent(key)
         ]
         if worker_ids:
-            for worker_id, ids in self._divide_blocks(block_ids, worker_ids).items():
+            for worker_id, ids in pool.scheduler.divide_blocks(block_ids, worker_ids).items():
                 task = Task(worker_id, owner_id, pool.group_index.select_groups(ids))
                 self._start_backup(task, ids)
         elif owner_id in attempt.reports and owner_id not in self._repeated_ids:
@@ -209,7 +202,6 @@ class TaskRunner:
 
     def _cancel_task(self, task_id: str) -> None:
         self._attempt.exclude_task(task_id)
-        self._attempt.missed_ids += [task_id] * (task_id in self._attempt.groups)
         self._call_tasks[task_id].cancel()
         request = CancelTask(self._attempt.request.attempt_id, task_id)
         self._send_notice(self._attempt.tasks[task_id].worker_id, request)

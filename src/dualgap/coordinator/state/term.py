@@ -12,14 +12,15 @@ from dualgap.coordinator.state.node_registry import NodeRegistry
 from dualgap.coordinator.state.reads import StateReader
 from dualgap.coordinator.state.root_writer import RootWriter
 from dualgap.errors import (
+    CallTimeoutError,
     DualgapError,
     InternalError,
     LostRecordError,
     MissingBlobError,
     UnavailableError,
 )
-from dualgap.membership.heartbeats import MIN_HEARTBEAT_SECONDS, NodeIdentity
-from dualgap.membership.liveness import Membership
+from dualgap.membership.heartbeats import MIN_HEARTBEAT_SECONDS, GetIdentity, NodeIdentity
+from dualgap.membership.liveness import Member, Membership
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
 from dualgap.protocol.records import Dataset, Job, JobState, Partition
@@ -137,6 +138,16 @@ class Term:
     async def confirm_leadership(self) -> None:
         """Raise UnavailableError if another leader's term began before this call."""
         await self.writer.confirm_root(await self.reader.read_root())
+
+    async def probe_exit(self, member: Member, timeout: float) -> bool:
+        """Set has_exited. Unlike a timeout, a refused connection needs no allowance for a stall."""
+        heartbeat_time = member.last_heartbeat_time
+        try:
+            await self.context.network.call(member.identity.address, GetIdentity(), timeout)
+        except DualgapError as error:
+            is_current = member.last_heartbeat_time == heartbeat_time
+            member.has_exited |= is_current and not isinstance(error, CallTimeoutError)
+        return member.has_exited
 
     def get_tick_seconds(self) -> float:
         """Return the interval of checks that visit every worker. It grows like the deadline."""

@@ -1,0 +1,295 @@
+"""Which blocks move between attempts, in the simulator. All times are virtual."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from dualgap.training.messages import CacheBlocks, LoadBlocks, RunAttempt
+from dualgap.worker.node import HANDOVER_TIMEOUT
+from tests.coordinator.jobs.test_memory_limits import ENDLESS
+from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
+from tests.simulation.network import LOST, MemoryNetwork
+from tests.simulation.runner import wait_until
+
+BLOCK_COUNT = 160
+EQUAL_COUNT = BLOCK_COUNT // WORKER_COUNT
+
+
+class ShareExperiment(Experiment):
+    """block_counts has, for each pass since the last job began, the called workers' blocks."""
+
+    def __init__(self, monkeypatch, seed):
+        super().__init__(monkeypatch, seed, "huge")
+        self.machine = self.cluster.machines["worker-0"]
+        self.block_counts, self.load_counts = {}, Counter()
+        call = MemoryNetwork.call
+
+        def record_call(network, address, request, timeout):
+            if isinstance(request, RunAttempt) and request.phase != "evaluation":
+                counts = self.block_counts.setdefault(request.round, Counter())
+                counts[address] = sum(len(group.block_ids) for group in request.groups)
+            elif isinstance(request, LoadBlocks):
+                self.load_counts[address] += len(request.blocks)
+            return call(network, address, request, timeout)
+
+        monkeypatch.setattr(MemoryNetwork, "call", record_call)
+
+    def get_job(self):
+        return self.states[-1].jobs[-1]
+
+    def list_counts(self):
+        return [counts["worker-0"] for counts in self.block_counts.values()]
+
+    def list_included_counts(self):
+        return [record.included_workers for record in self.states[-1].list_rounds(self.get_job())]
+
+    async def run_job(self, name, gap=0.002):
+        self.block_counts.clear()
+        return await super().run_job(name, gap)
+
+    async def wait_for_rounds(self, count):
+        count += self.get_job().round_count
+        await wait_until(lambda: self.get_job().round_count >= count)
+
+    async def wait_for_attempt(self):
+        """Return the round of the next attempt, while its requests are in flight."""
+        event = asyncio.Event()
+
+        def notify(source, target, name):
+            if name == "RunAttempt" and self.block_counts.keys() - rounds:
+                self.cluster.scheduler.schedule_event(loop, 0.0, event.set)
+
+        loop, rounds = asyncio.get_running_loop(), set(self.block_counts)
+        self.cluster.bus.send_observers.append(notify)
+        await event.wait()
+        self.cluster.bus.send_observers.remove(notify)
+        return max(self.block_counts)
+
+    def run_during_job(self, apply_faults, prepare=None):
+        async def run_test():
+            await wait_until(lambda: self.states[-1].datasets)
+            await asyncio.sleep(3.0)
+            if prepare:
+                await prepare()
+            self.block_counts.clear()
+            options = JobOptions("endless", "endless", ("window",), **ENDLESS)
+            await self.simulation.client.send_change(api.SubmitJob(options))
+            await self.wait_for_rounds(6)
+            self.load_counts.clear()
+            await apply_faults()
+            await self.simulation.client.send_change(api.CancelJob("endless"))
+
+        self.simulation.run_scenario(run_test)
+
+
+@pytest.fixture
+def experiment(monkeypatch):
+    return ShareExperiment(monkeypatch, seed=0)
+
+
+def test_pause_of_under_one_deadline_moves_nothing(experiment):
+    async def pause_worker():
+        deadline_seconds = experiment.get_job().recent_rounds[-1].deadline_seconds
+        for _ in range(3):
+            experiment.machine.loop.pause_count += 1
+            await asyncio.sleep(0.8 * deadline_seconds)
+            experiment.machine.loop.resume_process()
+            await experiment.wait_for_rounds(3)
+        assert min(experiment.list_included_counts()) == WORKER_COUNT - 1
+        assert not experiment.load_counts
+
+    experiment.run_during_job(pause_worker)
+
+
+def test_different_slow_worker_in_each_round_moves_nothing(experiment):
+    async def rotate_straggler():
+        for machine in 2 * experiment.cluster.list_machines("worker"):
+            machine.loop.slowdown_factor = 5
+            await experiment.wait_for_rounds(1)
+            machine.loop.slowdown_factor = 1
+        assert not experiment.load_counts
+
+    experiment.run_during_job(rotate_straggler)
+
+
+@pytest.mark.parametrize("delay", [5.0, LOST], ids=["delayed", "dropped"])
+def test_worker_that_misses_one_attempt_keeps_its_share(experiment, monkeypatch, delay):
+    def delay_request(source, target, name):
+        is_delayed = (target, name) == ("worker-0", "RunAttempt")
+        return delay if is_delayed and experiment.get_job().round_count == 3 else 0
+
+    async def check_rounds():
+        assert experiment.list_included_counts()[2:5] == [8, 7, 8]
+        assert set(experiment.list_counts()) == {EQUAL_COUNT}
+
+    # Half of all losses would also reset the connection, which is a failed call and not a miss.
+    monkeypatch.setattr(experiment.cluster.bus, "reset_call", lambda *arguments: None)
+    experiment.cluster.bus.rules.append(delay_request)
+    experiment.run_during_job(check_rounds)
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_rows_of_killed_workers_miss_one_pass(experiment, count):
+    async def kill_workers():
+        machines = experiment.cluster.list_machines("worker")[:count]
+        round_number = await experiment.wait_for_attempt()
+        for machine in machines:
+            machine.begin_outage(loses_power=False)
+        await wait_until(lambda: experiment.load_counts)
+        assert experiment.get_job().round_count < round_number
+        await experiment.wait_for_rounds(3)
+        counts = experiment.block_counts[round_number + 1]
+        assert (len(counts), counts.total()) == (WORKER_COUNT - count, BLOCK_COUNT)
+        assert sum(experiment.load_counts[key] for key in counts) == count * EQUAL_COUNT
+
+    experiment.run_during_job(kill_workers)
+
+
+def test_stopping_worker_hands_over_its_blocks_and_no_pass_omits_a_row(experiment):
+    async def stop_worker():
+        start_time = experiment.cluster.scheduler.time
+        await experiment.machine.hand_over_blocks()
+        assert experiment.cluster.scheduler.time < start_time + 1
+        experiment.machine.begin_outage(loses_power=False)
+        await experiment.wait_for_rounds(3)
+        assert experiment.list_counts()[-1] == 0
+        rounds = zip(
+            experiment.list_included_counts(), experiment.block_counts.values(), strict=False
+        )
+        for included_count, counts in rounds:
+            assert (included_count, counts.total()) == (len(counts), BLOCK_COUNT)
+
+    experiment.run_during_job(stop_worker)
+
+
+@pytest.mark.parametrize("role", ["worker", "coordinator"])
+def test_stopping_worker_does_not_wait_if_no_handover_is_possible(experiment, role):
+    async def stop_cluster():
+        machines, start_time = (
+            experiment.cluster.list_machines(role),
+            experiment.cluster.scheduler.time,
+        )
+        for machine in machines * (role == "coordinator"):
+            machine.begin_outage(loses_power=False)
+        workers = experiment.cluster.list_machines("worker")
+        await asyncio.gather(*(machine.hand_over_blocks() for machine in workers))
+        assert experiment.cluster.scheduler.time < start_time + HANDOVER_TIMEOUT / 4
+        for machine in machines * (role == "coordinator"):
+            machine.end_outage()
+
+    experiment.run_during_job(stop_cluster)
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_added_worker_contributes_within_two_rounds(experiment, is_replacement):
+    async def stop_worker():
+        experiment.machine.begin_outage(loses_power=False)
+        experiment.machine.disks[0].restore_snapshot({})
+        await asyncio.sleep(3.0)
+
+    async def start_worker():
+        if is_replacement:
+            await stop_worker()
+        experiment.machine.end_outage()
+        await wait_until(lambda: experiment.machine.node)
+        await wait_until(lambda: experiment.machine.node.blobs.server_set.servers)
+        round_number = max(experiment.block_counts)
+        await experiment.wait_for_rounds(3)
+        count = experiment.block_counts[round_number + 2]["worker-0"]
+        assert count == pytest.approx(EQUAL_COUNT, abs=3)
+
+    experiment.run_during_job(start_worker, None if is_replacement else stop_worker)
+
+
+def test_slow_worker_keeps_a_small_share_and_regains_it_when_it_recovers(experiment):
+    async def slow_down_worker():
+        experiment.machine.loop.slowdown_factor = 12
+        await experiment.wait_for_rounds(30)
+        assert 0 < min(experiment.list_counts()) <= experiment.list_counts()[-1] < EQUAL_COUNT / 2
+        experiment.machine.loop.slowdown_factor = 1
+        await experiment.wait_for_rounds(30)
+        assert experiment.list_counts()[-1] > 0.6 * EQUAL_COUNT
+
+    experiment.run_during_job(slow_down_worker)
+    assert not experiment.evicted_ids
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_slow_worker_has_its_small_share_in_the_next_job(experiment, has_new_leader):
+    async def run_jobs():
+        experiment.machine.loop.slowdown_factor = 20
+        await experiment.run_job("first", gap=1e-6)
+        (leader,) = experiment.cluster.list_leaders()
+        await asyncio.sleep(1.0)
+        if has_new_leader:
+            leader.begin_outage(loses_power=False)
+            await wait_until(experiment.cluster.list_leaders)
+            leader.end_outage()
+        await experiment.run_job("second", gap=0.05)
+        assert 0 < experiment.list_counts()[0] < EQUAL_COUNT / 2
+
+    experiment.simulation.run_scenario(run_jobs)
+
+
+def test_evicted_worker_takes_part_in_every_later_job(experiment):
+    def delay_requests(source, target, name):
+        return 5.0 * ((target, name) == ("worker-0", "RunAttempt"))
+
+    async def run_jobs():
+        experiment.cluster.bus.rules.append(delay_requests)
+        for index in range(3):
+            await experiment.run_job(f"failing-{index}", gap=1e-6)
+            assert max(experiment.list_counts()) > 0
+        assert set(experiment.evicted_ids) == {"worker-0"}
+        experiment.cluster.bus.rules.clear()
+        for index in range(3):
+            rounds = await experiment.run_job(f"healthy-{index}", gap=0.05)
+            assert rounds[-1].included_workers in (0, WORKER_COUNT)
+            assert experiment.list_counts()[-1] > 0
+
+    experiment.simulation.run_scenario(run_jobs)
+
+
+def list_cached_keys(experiment):
+    machines = experiment.cluster.list_machines("worker")
+    return [machine.node._block_cache.list_keys() for machine in machines if machine.node]
+
+
+def test_spare_copies_are_fetched_between_jobs_and_take_over(experiment):
+    async def run_first_job():
+        await experiment.run_job("first", gap=0.05)
+        assert not any(isinstance(request, CacheBlocks) for _, request, _ in experiment.calls)
+        await asyncio.sleep(5.0)
+        counts = Counter(key for keys in list_cached_keys(experiment) for key in keys)
+        assert [*counts.values()] == [2] * BLOCK_COUNT
+
+    async def kill_worker():
+        experiment.machine.begin_outage(loses_power=False)
+        key_count = sum(map(len, list_cached_keys(experiment)))
+        await experiment.wait_for_rounds(3)
+        assert experiment.load_counts.total() == EQUAL_COUNT
+        assert sum(map(len, list_cached_keys(experiment))) <= key_count + 4
+
+    experiment.run_during_job(kill_worker, run_first_job)
+
+
+def test_restarted_workers_get_the_blocks_on_their_disks(experiment):
+    """The disks are exchanged, so only their reports tell where the blocks are."""
+
+    async def run_jobs():
+        await experiment.run_job("first", gap=0.05)
+        machines = experiment.cluster.list_machines("worker")
+        keys, disks = list_cached_keys(experiment), [machine.disks for machine in machines]
+        for machine in *experiment.cluster.list_machines("coordinator"), *machines:
+            machine.begin_outage(loses_power=False)
+            if machine.role == "worker":
+                machine.disks = disks[machines.index(machine) - 1]
+            machine.end_outage()
+        await asyncio.sleep(5.0)
+        await experiment.run_job("second", gap=0.05)
+        assert sorted(map(sorted, list_cached_keys(experiment))) == sorted(map(sorted, keys))
+
+    experiment.simulation.run_scenario(run_jobs)
