@@ -15,17 +15,13 @@ DUAL_BYTES_PER_ROW = 20
 # The interpreter, the kernels and the buffers of a worker.
 PROCESS_BYTES = 300e6
 MAX_RESIDENT_FRACTION = 0.9
-WORKER_BYTES_PER_ROW, WORKER_BYTES_PER_NONZERO, WORKER_BYTES_PER_DENSE_VALUE = 56, 4, 8
+# A job is admitted only if it also fits without this percentage of the workers.
+MAX_LOST_PERCENT = 30
 _REMEDY = "add machines, or use fewer rows or distinct features"
 
 
 def estimate_shard_bytes(problem: Problem) -> float:
     return SERVER_BYTES_PER_COLUMN * problem.column_count / problem.shard_count
-
-
-def estimate_row_bytes(row_count: int, nonzero_count: int, dense_count: int) -> int:
-    row_bytes = WORKER_BYTES_PER_ROW + WORKER_BYTES_PER_DENSE_VALUE * dense_count
-    return row_bytes * row_count + WORKER_BYTES_PER_NONZERO * nonzero_count
 
 
 def estimate_dual_bytes(row_count: int) -> int:
@@ -62,11 +58,12 @@ def require_memory(
     subject: str,
     owner: str,
     error_type: type[DualgapError] = InvalidInputError,
+    resource: str = "memory",
 ) -> None:
     """A job outlives the nodes that it exhausts, so it would stop each of them in turn."""
     if available is not None and required > available:
         raise error_type(
-            f"{subject} need about {required / 1e9:.1f} GB of memory, but {owner} "
+            f"{subject} need about {required / 1e9:.1f} GB of {resource}, but {owner} "
             f"{available / 1e9:.1f} GB; {_REMEDY}"
         )
 
@@ -74,6 +71,19 @@ def require_memory(
 def sum_memory(nodes: Collection[NodeIdentity]) -> float:
     """Return infinity if there is no node, or if the memory of any is unknown."""
     return sum(node.memory_byte_count or math.inf for node in nodes) or math.inf
+
+
+def compute_row_capacity(worker: NodeIdentity, row_count: int, stored_byte_count: int) -> float:
+    """Return the fraction of a job's rows that worker can hold, apart from their features."""
+    dual_bytes = estimate_dual_bytes(row_count)
+    return min(
+        sum_memory([worker]) / dual_bytes, _sum_space([worker]) / (dual_bytes + stored_byte_count)
+    )
+
+
+def _sum_space(workers: Collection[NodeIdentity]) -> float:
+    sizes = (math.inf if item.disk_byte_count is None else item.disk_byte_count for item in workers)
+    return sum_memory(workers) + sum(sizes)
 
 
 def compute_shard_capacity(problem: Problem, server: NodeIdentity) -> int:
@@ -97,26 +107,25 @@ def find_shard_shortage(problem: Problem, servers: Collection[NodeIdentity]) -> 
 def admit_job(
     problem: Problem,
     summaries: Sequence[RowSummary],
+    stored_byte_count: int,
     servers: Collection[NodeIdentity],
     workers: Collection[NodeIdentity],
 ) -> None:
     """servers and workers include briefly absent ones. Each node also checks its own share."""
-    row_bytes = estimate_row_bytes(
-        problem.row_count, problem.nonzero_count, len(problem.dense_features)
-    )
-    worker_count = max(1, len(workers))
-    column_count = worker_count * estimate_worker_columns(problem, summaries, worker_count)
     features = f"{problem.column_count} distinct features"
-    needs = (
-        (servers, problem.shard_count * estimate_shard_bytes(problem), features, "servers"),
-        (
-            workers,
-            row_bytes + WORKER_BYTES_PER_COLUMN * column_count,
-            f"{problem.row_count} rows with {features}",
-            "workers",
-        ),
-    )
-    for nodes, required, subject, role in needs:
-        require_memory(required, sum_memory(nodes), subject, f"the {role} have")
+    shard_bytes = problem.shard_count * estimate_shard_bytes(problem)
+    require_memory(shard_bytes, sum_memory(servers), features, "the servers have")
     if servers and (shortage := find_shard_shortage(problem, servers)):
         raise InvalidInputError(shortage)
+    count = max(1, len(workers) - len(workers) * MAX_LOST_PERCENT // 100)
+    owner = "the workers have"
+    if count < len(workers):
+        owner = f"after a loss of {MAX_LOST_PERCENT}%, {owner}"
+    column_count = count * estimate_worker_columns(problem, summaries, count)
+    required = estimate_dual_bytes(problem.row_count) + WORKER_BYTES_PER_COLUMN * column_count
+    subject = f"{problem.row_count} rows with {features}"
+    smallest = sorted(workers, key=lambda worker: sum_memory([worker]))[:count]
+    require_memory(required, sum_memory(smallest), subject, owner)
+    smallest = sorted(workers, key=lambda worker: _sum_space([worker]))[:count]
+    required += stored_byte_count
+    require_memory(required, _sum_space(smallest), subject, owner, resource="memory and disk")

@@ -24,7 +24,7 @@ from dualgap.storage.digests import Digest
 from dualgap.storage.weights import WeightIndex
 from dualgap.training.block_table import ABSENT_BLOCK
 from dualgap.training.manifest import Manifest, Plan, ShardParts, create_weight_index
-from dualgap.training.memory import MAX_MEMORY_FRACTION, admit_job, estimate_row_bytes, sum_memory
+from dualgap.training.memory import MAX_MEMORY_FRACTION, admit_job, estimate_dual_bytes, sum_memory
 from dualgap.training.planning import WarmStart, create_plan
 
 
@@ -63,7 +63,8 @@ async def write_initial_manifest(
     if not is_admitted:
         list_nodes = term.registry.list_expected_nodes
         summaries = [part.summary for dataset in datasets.values() for part in dataset.partitions]
-        admit_job(problem, summaries, list_nodes("server"), list_nodes("worker"))
+        byte_count = int(table.byte_counts[: table.current_count].sum())
+        admit_job(problem, summaries, byte_count, list_nodes("server"), list_nodes("worker"))
     groups, pending_ids = table.inherit_groups((), table), None
     shards: tuple[ShardParts, ...] = ((),) * problem.shard_count
     if previous is not None and previous_plan is not None and plan.inherits_duals:
@@ -165,11 +166,8 @@ async def recompute_job_sums(term: Term, job: Job, manifest: Manifest, plan: Pla
 
 def _can_retire_rows(term: Term, plan: Plan) -> bool:
     """Tell whether the workers have memory for any retired partitions beside the current ones."""
-    dense_count = len(plan.problem.dense_features)
-    required = sum(
-        estimate_row_bytes(item.summary.row_count, item.summary.nonzero_count, dense_count)
-        for item in {*plan.partitions, *plan.retired_partitions}
-    )
+    partitions = {*plan.partitions, *plan.retired_partitions}
+    required = estimate_dual_bytes(sum(item.summary.row_count for item in partitions))
     available = sum_memory(term.membership.list_available_nodes("worker").values())
     return not plan.retired_partitions or required <= MAX_MEMORY_FRACTION * available
 
