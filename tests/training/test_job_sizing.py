@@ -16,6 +16,7 @@ from dualgap.training import memory
 from dualgap.training.planning import WarmStart, create_plan
 
 ROW_COUNT, ROW_LENGTH = 4000, 25
+STORED_BYTES = 10**9
 
 
 def create_partition(first_id, id_count, feature_count=2**30):
@@ -39,11 +40,13 @@ def plan_job(partitions, previous=None):
     return create_plan(options, {"rows": Dataset(specification, tuple(partitions))}, 64, start)
 
 
-def admit_partitions(partitions, server_bytes, worker_bytes, worker_count=4):
+def admit_partitions(partitions, server_bytes, worker_bytes, worker_count=5, disk_bytes=None):
     servers = [SimpleNamespace(memory_byte_count=server_bytes)]
-    workers = [SimpleNamespace(memory_byte_count=worker_bytes)] * worker_count
+    workers = [SimpleNamespace(memory_byte_count=worker_bytes, disk_byte_count=disk_bytes)]
     summaries = [partition.summary for partition in partitions]
-    memory.admit_job(plan_job(partitions).problem, summaries, servers, workers)
+    memory.admit_job(
+        plan_job(partitions).problem, summaries, STORED_BYTES, servers, workers * worker_count
+    )
 
 
 def test_problem_does_not_depend_on_the_nominal_dimension():
@@ -67,11 +70,19 @@ def test_servers_need_memory_for_the_features_that_occur():
 @pytest.mark.parametrize(("id_step", "column_count"), [(1, 100_000), (100_000, 200_000)])
 def test_workers_need_memory_for_the_features_of_their_rows(id_step, column_count):
     partitions = [create_partition(index * id_step, 100_000) for index in range(8)]
-    row_bytes = memory.estimate_row_bytes(2 * ROW_COUNT, 2 * ROW_COUNT * ROW_LENGTH, 0)
+    row_bytes = memory.estimate_dual_bytes(2 * ROW_COUNT)
     column_bytes = memory.WORKER_BYTES_PER_COLUMN * column_count
     admit_partitions(partitions, None, row_bytes + 1.2 * column_bytes)
     with pytest.raises(InvalidInputError, match="workers have"):
         admit_partitions(partitions, None, row_bytes + 0.8 * column_bytes)
+
+
+@pytest.mark.parametrize(("worker_count", "survivor_count"), [(1, 1), (3, 3), (10, 7)])
+def test_rows_need_only_disk_space_also_after_a_loss_of_workers(worker_count, survivor_count):
+    partitions, size = [create_partition(0, 1000)], STORED_BYTES / survivor_count
+    admit_partitions(partitions, None, 0.1 * size, worker_count, 0.95 * size)
+    with pytest.raises(InvalidInputError, match="GB of memory and disk"):
+        admit_partitions(partitions, None, 0.1 * size, worker_count, 0.85 * size)
 
 
 def test_sliding_window_keeps_its_shards_and_sums_while_its_estimate_changes():

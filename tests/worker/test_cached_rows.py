@@ -104,7 +104,6 @@ async def create_store(directory, is_writable, memory_fraction):
 
 @pytest.fixture
 def small_windows(monkeypatch):
-    monkeypatch.setattr(memory, "PROCESS_BYTES", 0)
     monkeypatch.setattr(open_blocks, "MAX_FILE_SIZE", 0)
     monkeypatch.setattr(open_blocks, "READ_BATCH_BYTES", 1)
 

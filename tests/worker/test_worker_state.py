@@ -93,7 +93,7 @@ def fail_after_call(monkeypatch, module, name, call_index, on_failure=lambda: No
 
 
 async def preload_duplicates(worker):
-    await worker._preload_blocks(PreloadBlocks(list_blocks("p0", "p0", "p1"), ()))
+    await worker._preload_blocks(PreloadBlocks(list_blocks("p0", "p0", "p1")))
 
 
 def test_preload_with_duplicate_blocks_loads_each_once():
@@ -103,7 +103,7 @@ def test_preload_with_duplicate_blocks_loads_each_once():
 def test_concurrent_preloads_in_any_order_are_harmless():
     async def preload_concurrently(worker):
         blocks = list_blocks("p2", "p1", "p0")
-        requests = PreloadBlocks(blocks[::-1], ()), PreloadBlocks(blocks, ())
+        requests = PreloadBlocks(blocks[::-1]), PreloadBlocks(blocks)
         await asyncio.gather(*map(worker._preload_blocks, requests * 2))
 
     assert run_job(preload_concurrently) == []
@@ -117,7 +117,7 @@ def test_promises_hold_with_random_preloads_beside_other_faults(seed):
     async def send_preload():
         random = cluster.random
         await asyncio.sleep(random.uniform(0, 4))
-        request = PreloadBlocks(tuple(random.choices(blocks, k=4)), ())
+        request = PreloadBlocks(tuple(random.choices(blocks, k=4)))
         worker = random.choice(cluster.list_machines("worker"))
         with contextlib.suppress(DualgapError):
             await simulation.client.network.call(worker.address, request, random.choice([0.02, 1]))
@@ -132,7 +132,7 @@ def test_promises_hold_with_random_preloads_beside_other_faults(seed):
 def test_job_does_not_wait_for_a_preload():
     async def start_endless_preload(worker):
         with mock.patch.object(worker._block_cache, "get_ranges", lambda *_: asyncio.sleep(1e6)):
-            request = PreloadBlocks(list_blocks("p2"), ())
+            request = PreloadBlocks(list_blocks("p2"))
             asyncio.get_running_loop().create_task(worker._preload_blocks(request))
             await asyncio.sleep(1)
 
@@ -144,7 +144,7 @@ def test_preload_may_overtake_the_first_load_of_a_job():
         async with worker._store._load_lock:
             await wait_until(worker._job_lock.locked)
         # The job's first load waits for the lock, but has not resumed yet.
-        await worker._preload_blocks(PreloadBlocks(list_blocks("p2"), ()))
+        await worker._preload_blocks(PreloadBlocks(list_blocks("p2")))
 
     async def start_load(worker):
         asyncio.get_running_loop().create_task(preload_when_load_ends(worker))
@@ -202,7 +202,7 @@ def test_discarded_rows_are_freed_before_they_are_read_again(monkeypatch):
 @pytest.mark.parametrize("has_failure", [False, True])
 def test_cancelled_load_leaves_only_whole_blocks(monkeypatch, has_failure):
     async def cancel_preload(worker):
-        request = PreloadBlocks(list_blocks("p0", "p1"), ())
+        request = PreloadBlocks(list_blocks("p0", "p1"))
         task = asyncio.create_task(worker._preload_blocks(request))
         create_block = open_blocks.PackedBlock
 

@@ -23,7 +23,7 @@ from dualgap.runtime.parallel import count_cores
 from dualgap.runtime.tasks import TaskSet
 from dualgap.server import http as server_http
 from dualgap.server.node import Server
-from dualgap.storage.block_cache import CacheDisk
+from dualgap.storage.cache_files import CacheDisk
 from dualgap.storage.disk import FileDisk
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.http import (
@@ -39,6 +39,8 @@ from dualgap.worker.node import Worker
 
 # Threads beyond one per core, so that a long computation does not block every short one.
 SPARE_THREAD_COUNTS = {"coordinator": 2, "server": 0, "worker": 2}
+# The interpreter, the kernels and the buffers.
+WORKER_PROCESS_BYTES = 300 * 10**6
 
 
 async def serve_role(
@@ -71,7 +73,7 @@ async def serve_role(
             fork_parser=fork_server.fork_parser,
             scheme="https" if tls else "http",
             import_directory=settings.import_directory,
-            memory_byte_count=read_memory_limit() * settings.core_count // count_cores(),
+            memory_byte_count=_get_memory_byte_count(settings),
             thread_count=settings.thread_count,
             get_runnable_time=read_runnable_time,
         )
@@ -96,6 +98,12 @@ async def serve_role(
                 finally:
                     run_task.cancel()
                     await asyncio.wait([run_task])
+
+
+def _get_memory_byte_count(settings: NodeSettings) -> int:
+    """Return the memory for the node's data. A local cluster divides the machine's by cores."""
+    byte_count = settings.memory_limit or read_memory_limit() * settings.core_count // count_cores()
+    return byte_count - min(WORKER_PROCESS_BYTES, byte_count // 2) * (settings.role == "worker")
 
 
 def _create_node(

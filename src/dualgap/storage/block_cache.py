@@ -12,7 +12,6 @@ from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.cache_files import (
     MIN_MAPPED_SIZE,
-    CacheDisk,
     CacheFile,
     Entry,
     MappingDisk,
@@ -22,8 +21,6 @@ from dualgap.storage.cache_files import (
 )
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.stored_blocks import BlockReader, StoredBlock
-
-__all__ = ["BlockCache", "CacheDisk"]
 
 logger = logging.getLogger(__name__)
 

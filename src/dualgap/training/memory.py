@@ -12,8 +12,6 @@ from dualgap.solver.problem import Problem
 MAX_MEMORY_FRACTION = 0.8
 SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 40
 DUAL_BYTES_PER_ROW = 20
-# The interpreter, the kernels and the buffers of a worker.
-PROCESS_BYTES = 300e6
 MAX_RESIDENT_FRACTION = 0.9
 # A job is admitted only if it also fits without this percentage of the workers.
 MAX_LOST_PERCENT = 30
@@ -30,7 +28,7 @@ def estimate_dual_bytes(row_count: int) -> int:
 
 def compute_resident_bytes(memory_byte_count: float, row_count: int, column_count: int) -> float:
     """Return the memory that remains for a worker's mapped rows."""
-    used = PROCESS_BYTES + estimate_dual_bytes(row_count) + WORKER_BYTES_PER_COLUMN * column_count
+    used = estimate_dual_bytes(row_count) + WORKER_BYTES_PER_COLUMN * column_count
     return MAX_RESIDENT_FRACTION * memory_byte_count - used
 
 

@@ -32,13 +32,12 @@ class LoadReport(msgspec.Struct, frozen=True):
 
 
 class PreloadBlocks(Request[LoadReport], frozen=True):
-    """Leader to worker: keep rows of a running import in memory, if they fit, for a later job.
+    """Leader to worker: fetch rows of a running import, if they fit, for a later job.
 
     The blocks belong to no job yet, so only their keys identify them.
     """
 
     blocks: tuple[Block, ...]
-    dense_features: tuple[int, ...]
 
 
 class CacheBlocks(Request[bytes], frozen=True):

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from dualgap.errors import UnavailableError
 from dualgap.membership.heartbeats import AttemptId, NodeLoad
@@ -64,6 +65,8 @@ class Worker:
         self._is_stopping = False
         self.blobs = self._link.blobs
         self._block_cache = BlockCache(cache_disk, self.blobs, caches_blocks)
+        capacity = self._block_cache.get_capacity()
+        self._link.identity = replace(self._link.identity, disk_byte_count=capacity)
         self._store = RowStore(context, self.blobs, self._block_cache)
         self._exchange = ShardExchange(context)
         self._job: WorkerJob | None = None

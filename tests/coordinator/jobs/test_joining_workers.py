@@ -9,7 +9,7 @@ from dualgap.node.context import NodeContext
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.training.manifest import Manifest
-from dualgap.training.memory import estimate_row_bytes
+from dualgap.training.memory import estimate_dual_bytes
 from dualgap.training.messages import LoadBlocks, PreloadBlocks
 from tests.simulation.datasets import encode_partition
 from tests.simulation.runner import Simulation, wait_until
@@ -71,7 +71,7 @@ def test_worker_with_little_memory_gets_few_rows(monkeypatch):
         assert 0 < 1.5 * counts["worker-0"] < counts["worker-1"]
 
     summary = encode_partition("large").partition.summary
-    row_bytes = estimate_row_bytes(summary.row_count, summary.nonzero_count, summary.feature_count)
+    row_bytes = estimate_dual_bytes(summary.row_count)
     monkeypatch.setattr("tests.simulation.cluster.NodeContext", create_context)
     monkeypatch.setattr(WorkerPool, "record_error", lambda *arguments: pytest.fail(str(arguments)))
     simulation = create_simulation(3)

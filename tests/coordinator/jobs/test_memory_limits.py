@@ -11,7 +11,7 @@ from dualgap.errors import InternalError, InvalidInputError
 from dualgap.node.context import NodeContext
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from dualgap.training.memory import SERVER_BYTES_PER_COLUMN, estimate_row_bytes
+from dualgap.training.memory import SERVER_BYTES_PER_COLUMN, estimate_dual_bytes
 from dualgap.worker.job import WorkerJob
 from tests.coordinator.state.test_commit_durability import (
     commit_partition,
@@ -29,7 +29,7 @@ ENDLESS = {"method": "cocoa+", "loss": "hinge", "l2": 1e-9, "gap": 1e-9, "max_ro
 
 def count_row_bytes(*identities):
     summaries = [encode_partition(identity).partition.summary for identity in identities]
-    return sum(estimate_row_bytes(item.row_count, item.nonzero_count, 1) for item in summaries)
+    return sum(estimate_dual_bytes(item.row_count) for item in summaries)
 
 
 class SmallCluster:

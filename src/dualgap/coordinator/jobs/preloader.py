@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -11,28 +10,16 @@ from dualgap.errors import DualgapError
 from dualgap.ingest.import_planning import MAX_BLOCKS_PER_PARTITION
 from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.protocol.api import AnnounceBlocks
-from dualgap.rows.summary import RowSummary, merge_summaries
-from dualgap.runtime.concurrency import get_loop_time
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.scheduling.stripes import GOLDEN_RATIO, cut_stripes, interleave_indices
-from dualgap.solver.problem import choose_dense_features
 from dualgap.training.manifest import Block, compute_block_key
 from dualgap.training.messages import PreloadBlocks
 
 logger = logging.getLogger(__name__)
 PRELOAD_TIMEOUT = 300.0
-# Blocks that arrive within this time of each other are assumed to form one dataset.
-IMPORT_GAP_SECONDS = 60.0
-MAX_MERGED_SUMMARY_COUNT = 1000
-
-
-@dataclass
-class _ImportedPartition:
-    """stripe_offset differs by partition, so that narrow stripes cover different partitions."""
-
-    stripe_offset: float
-    summary: RowSummary
+# The stripes of this many partitions are remembered.
+MAX_PARTITION_COUNT = 10_000
 
 
 class Preloader:
@@ -41,9 +28,9 @@ class Preloader:
     def __init__(self, term: Term, history: WorkerHistory) -> None:
         self._term = term
         self._history = history
-        self._partitions: dict[str, _ImportedPartition] = {}
+        # They differ by partition, so that narrow stripes cover different partitions.
+        self._stripe_offsets: dict[str, float] = {}
         self._partition_count = 0
-        self._last_time = 0.0
         self._shares: dict[NodeIdentity, float] = {}  # Recomputed after each interval.
         self._queues: dict[NodeIdentity, list[Block]] = {}
         self._calls: dict[NodeIdentity, asyncio.Task[None]] = {}
@@ -61,11 +48,11 @@ class Preloader:
                 return
             shares = self._history.throughput.compute_shares(sorted(workers))
             self._shares = {workers[node_id]: share for node_id, share in shares.items()}
-        partition = self._record_partition(request)
+        stripe_offset = self._get_stripe_offset(request.identity)
         count = min(max(1, request.estimated_block_count), MAX_BLOCKS_PER_PARTITION)
         indices = range(request.first_index, request.first_index + len(request.blocks))
         ranks = np.argsort(interleave_indices(count)).take(indices, mode="wrap")
-        positions, owners = (ranks + partition.stripe_offset) / count, list(self._shares)
+        positions, owners = (ranks + stripe_offset) / count, list(self._shares)
         stripes = cut_stripes(positions, np.array([*self._shares.values()]))
         for index, reference, stripe in zip(indices, request.blocks, stripes.tolist(), strict=True):
             key = compute_block_key(request.identity, index, reference)
@@ -77,27 +64,19 @@ class Preloader:
         if self._sender is None or self._sender.done():
             self._sender = self._tasks.start_task(self._send_queues())
 
-    def _record_partition(self, request: AnnounceBlocks) -> _ImportedPartition:
-        if get_loop_time() > self._last_time + IMPORT_GAP_SECONDS:
-            self._partitions = {}
-        self._last_time = get_loop_time()
-        if request.identity not in self._partitions:
+    def _get_stripe_offset(self, identity: str) -> float:
+        if identity not in self._stripe_offsets:
             self._partition_count += 1
-            offset = self._partition_count * GOLDEN_RATIO % 1
-            self._partitions[request.identity] = _ImportedPartition(offset, request.summary)
-        partition = self._partitions[request.identity]
-        partition.summary = max(partition.summary, request.summary, key=lambda item: item.row_count)
-        return partition
+            self._stripe_offsets[identity] = self._partition_count * GOLDEN_RATIO % 1
+            if len(self._stripe_offsets) > MAX_PARTITION_COUNT:
+                del self._stripe_offsets[next(iter(self._stripe_offsets))]
+        return self._stripe_offsets[identity]
 
     async def _send_queues(self) -> None:
         while self._queues:
-            # A column can be dense in one partition, such as its hour, and sparse in the dataset.
-            summaries = [partition.summary for partition in self._partitions.values()]
-            stride = 1 + len(summaries) // MAX_MERGED_SUMMARY_COUNT
-            dense_features = choose_dense_features(merge_summaries(summaries[::stride]))
             self._calls = {worker: call for worker, call in self._calls.items() if not call.done()}
             for worker in [worker for worker in self._queues if worker not in self._calls]:
-                request = PreloadBlocks(tuple(self._queues.pop(worker)), dense_features)
+                request = PreloadBlocks(tuple(self._queues.pop(worker)))
                 self._calls[worker] = self._tasks.start_task(self._send_blocks(worker, request))
             # This limits the leader's calls per second like its heartbeats.
             await asyncio.sleep(self._term.membership.get_heartbeat_seconds())

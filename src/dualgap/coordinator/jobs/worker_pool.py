@@ -26,7 +26,7 @@ from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum
 from dualgap.training.attempt import Attempt
 from dualgap.training.block_table import BlockTable
 from dualgap.training.manifest import DualGroup, GroupIndex, Manifest, Plan
-from dualgap.training.memory import MAX_MEMORY_FRACTION, estimate_row_bytes
+from dualgap.training.memory import MAX_MEMORY_FRACTION, compute_row_capacity
 from dualgap.training.messages import LoadBlocks, WorkerResult
 
 logger = logging.getLogger(__name__)
@@ -306,13 +306,13 @@ class WorkerPool:
         """A worker's rows must fit its memory, however fast it is. A stopping one gets none."""
         membership, problem = self._term.membership, self._plan.problem
         shares, previous = self._throughput.compute_shares(self.workers), self.shares
-        counts = problem.row_count, problem.nonzero_count, len(problem.dense_features)
-        share_per_byte = MAX_MEMORY_FRACTION * sum(shares.values()) / estimate_row_bytes(*counts)
+        share_sum = sum(shares.values())
         min_share, self.shares = self.scheduler.compute_min_share(len(shares)), {}
         load_seconds = self._throughput.estimate_load_seconds(self._byte_count / len(shares))
         end_time = membership.time + load_seconds + self._timing.get_round_seconds() / 2
         for worker_id, identity in self.workers.items():
-            max_share = share_per_byte * (identity.memory_byte_count or math.inf)
+            capacity = compute_row_capacity(identity, problem.row_count, self._byte_count)
+            max_share = MAX_MEMORY_FRACTION * capacity * share_sum
             share = min(max(min_share, shares[worker_id]), max_share)
             self.shares[worker_id] = share * (not membership.members[worker_id].load.is_stopping)
             if self.shares[worker_id] < (1 - BALANCE_TOLERANCE) * previous.get(worker_id, 0.0):
