@@ -39,7 +39,7 @@ STEPS = [
     (feature_space, "create_table"),
     (block_scanner, "scan_tiles"),
     (model, "_group_features"),
-    (model, "_compute_terms"),
+    (model, "_set_records"),
     (pass_runner, "visit_tiles"),
     (model, "encode_tables"),
     (job, "encode_duals"),

@@ -21,8 +21,9 @@ from dualgap.training.memory import compute_resident_bytes
 READ_TIMEOUT = 60.0
 READ_BATCH_BYTES = MAX_FILE_SIZE
 CONCURRENT_BATCHES_PER_THREAD, MIN_CONCURRENT_BATCH_COUNT = 2, 3
-# Beyond this fraction of the memory, blocks that the cache does not hold go to temporary files.
-MAX_HEAP_FRACTION = 0.25
+# Blocks that the cache does not hold go to temporary files, beyond this fraction of the memory
+# that is left for rows.
+MAX_HEAP_FRACTION = 0.5
 
 
 def count_stored_bytes(blocks: Iterable[Block]) -> int:
@@ -38,7 +39,8 @@ class OpenBlocks:
         self.memory_byte_count = memory_byte_count or math.inf
         self.heap_byte_count = 0
         self._cache, self._threads = cache, threads
-        self._heap_sizes: dict[int, int] = {}
+        self.heap_sizes: dict[int, int] = {}
+        self._max_heap_size = math.inf
         # Each file has a position in [0, 1), and is streamed from _resident_fraction on. The
         # positions are spread evenly over any run of files.
         self._positions = weakref.WeakKeyDictionary[FileMap, float]()
@@ -73,7 +75,7 @@ class OpenBlocks:
     def close_blocks(self, keys: Iterable[int]) -> None:
         for key in keys:
             del self.blocks[key], self.packed_blocks[key]
-            self.heap_byte_count -= self._heap_sizes.pop(key, 0)
+            self.heap_byte_count -= self.heap_sizes.pop(key, 0)
         if not self.blocks:
             self._local_dictionary, self._sample_size = None, 0
 
@@ -85,7 +87,7 @@ class OpenBlocks:
             count_stored_bytes(blocks),
         )
         limit = compute_resident_bytes(self.memory_byte_count, row_count, feature_count)
-        fraction = 1.0
+        fraction, self._max_heap_size = 1.0, MAX_HEAP_FRACTION * limit
         if size > max(limit, self.heap_byte_count):
             limit -= (
                 self.heap_byte_count + MAPPED_WINDOW_COUNT * WINDOW_SOURCE_COUNT * MAX_FILE_SIZE
@@ -117,7 +119,7 @@ class OpenBlocks:
         contents = {key: item.content for key, item in zip(keys, stored, strict=True)}
         sizes = {key: len(content) for key, content in contents.items() if not find_map(content)}
         heap_size = self.heap_byte_count + sum(sizes.values())
-        if sizes and heap_size > MAX_HEAP_FRACTION * self.memory_byte_count:
+        if sizes and heap_size > self._max_heap_size:
             copies = await self._cache.spill_contents([contents[key] for key in sizes])
             if copies is not None:
                 contents, sizes = contents | dict(zip(sizes, copies, strict=True)), {}
@@ -128,7 +130,7 @@ class OpenBlocks:
         self._set_sources(packed.values())
         self.blocks.update(zip(keys, blocks, strict=True))
         self.packed_blocks |= packed
-        self._heap_sizes |= sizes
+        self.heap_sizes |= sizes
         self.heap_byte_count += sum(sizes.values())
 
     def _convert_blocks(self, blocks: list[StoredBlock], is_first: bool) -> list[StoredBlock]:

@@ -5,6 +5,7 @@ import dataclasses
 import logging
 import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from itertools import accumulate, pairwise
 from typing import Concatenate, ParamSpec, TypeVar
 
@@ -154,9 +155,14 @@ class RowStore:
                 kept = self.blocks.values() if owned_blocks is None else owned_blocks
                 needed = {block.key: block for block in kept} | added
                 await self._release_blocks(lambda key: key not in needed)
-                self._require_memory(needed)
+                if self._estimate_bytes(needed) > self.open_blocks.memory_byte_count:
+                    # When these are opened again, they go to the disk if that has room.
+                    await self._release_blocks(self.open_blocks.heap_sizes.copy().__contains__)
+                    added = needed
+                self._require_memory(_count_rows(needed))
+            check_memory = partial(self._require_memory, _count_rows(self.blocks | added))
             byte_count = await self.open_blocks.open_blocks(
-                blocks, self.count_features(), lambda: self._require_memory(self.blocks | added)
+                list(added.values()), self.count_features(), check_memory
             )
             # A failed step may have closed some meanwhile.
             opened = self.open_blocks.blocks
@@ -221,10 +227,14 @@ class RowStore:
                 await self.run_solver(WorkerSolver.remove_blocks, keys)
 
     def _estimate_bytes(self, blocks: Mapping[int, Block]) -> int:
-        row_count = sum(block.reference.row_count for block in blocks.values())
-        return estimate_dual_bytes(row_count) + self.open_blocks.heap_byte_count
+        return estimate_dual_bytes(_count_rows(blocks)) + self.open_blocks.heap_byte_count
 
-    def _require_memory(self, blocks: Mapping[int, Block]) -> None:
+    def _require_memory(self, row_count: int) -> None:
         subject = "the duals of the assigned rows, and those rows that its disk cannot hold,"
-        sizes = self._estimate_bytes(blocks), self.open_blocks.memory_byte_count
+        required = estimate_dual_bytes(row_count) + self.open_blocks.heap_byte_count
+        sizes = required, self.open_blocks.memory_byte_count
         require_memory(*sizes, subject, f"worker {self._context.node_id} has", MemoryFullError)
+
+
+def _count_rows(blocks: Mapping[int, Block]) -> int:
+    return sum(block.reference.row_count for block in blocks.values())

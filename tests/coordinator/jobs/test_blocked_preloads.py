@@ -7,7 +7,7 @@ from dualgap.training.messages import PreloadBlocks
 from tests.coordinator.jobs.test_failing_workers import run_job
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
-from tests.worker.test_worker_state import JOB_LAYOUT, list_blocks
+from tests.worker.test_worker_state import list_blocks
 
 
 def test_job_does_not_wait_for_a_preload_from_a_paused_server():
@@ -18,7 +18,7 @@ def test_job_does_not_wait_for_a_preload_from_a_paused_server():
         server_loop = simulation.cluster.machines["server-0"].loop
         server_loop.pause_count += 1
         # No running server has this partition, so its read waits for the paused one.
-        request = PreloadBlocks(list_blocks("p2"), JOB_LAYOUT)
+        request = PreloadBlocks(list_blocks("p2"))
         preload = start_shared_task(simulation.client.network.call("worker-0", request, 100))
         await asyncio.sleep(3)
         assert not preload.done()
