@@ -53,7 +53,7 @@ class BlockAssignment:
         self._owners, self._targets, self._loaders, self._last_owners = np.zeros(
             (4, len(table)), int
         )
-        self._copies = np.zeros((MAX_COPY_COUNT, len(table)), int)
+        self._copies = np.zeros((MAX_COPY_COUNT, len(table)), np.uint16)
         self._is_orphaned = np.zeros(len(table), bool)  # Whether an owner has been removed.
         for worker_id, block_ids in last_owners:
             self._last_owners[np.asarray(block_ids, int)] = self._get_index(worker_id)
@@ -98,8 +98,9 @@ class BlockAssignment:
     def add_copies(self, worker_id: str, block_ids: ArrayLike) -> None:
         """Note that the worker has the blocks in memory or on its disk."""
         index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
-        ids = ids[(self._copies[:, ids] != index).all(axis=0)]
-        self._copies[1:, ids], self._copies[0, ids] = self._copies[:-1, ids], index
+        ids = ids[(self._copies.take(ids, 1) != index).all(axis=0)]
+        for row in reversed(range(MAX_COPY_COUNT)):
+            self._copies[row, ids] = self._copies[row - 1].take(ids) if row else index
 
     def start_load(self, worker_id: str, max_count: int | None = None) -> list[int]:
         """Return the worker's next batch: retained blocks, else unowned ones, else moving ones."""
@@ -175,7 +176,7 @@ class BlockAssignment:
         if not (len(ids) and names):
             return {}
         indices = np.roll([*map(self._get_index, names)], ids[0])  # Varies the order of equals.
-        counts = np.bincount(self._copies[:, ids].ravel(), minlength=len(self._worker_indices))
+        counts = np.bincount(self._copies.take(ids, 1).ravel(), minlength=len(self._worker_indices))
         indices = indices[np.argsort(-counts[indices], kind="stable")[:MAX_HELPER_COUNT]]
         quotas = np.bincount(indices, minlength=len(counts)) * self._costs[ids].sum() / len(indices)
         workers = self._fill_quotas(ids, np.zeros_like(ids), quotas, np.ones(len(ids), bool))
@@ -202,13 +203,9 @@ class BlockAssignment:
 
     def _balance_targets(self, is_selected: Flags, weights: Floats, tolerance: float) -> None:
         """Bring each worker's cost among the selected blocks within tolerance of its quota."""
-        ids = self._order[is_selected[self._order]]
-        if not len(ids):
-            return
-        targets, owners, costs = self._targets[ids], self._owners[ids], self._costs[ids]
-        fractions = weights / weights.sum()
+        costs, fractions = self._costs * is_selected, weights / weights.sum()
         quotas = fractions * costs.sum()
-        deficits = quotas - np.bincount(targets, costs, len(weights))
+        deficits = quotas - np.bincount(self._targets, costs, len(weights))
         margins = tolerance * fractions * self._costs.sum() + costs.max() * (weights > 0)
         is_unbalanced = np.abs(deficits) > margins
         if not is_unbalanced.any():
@@ -221,11 +218,14 @@ class BlockAssignment:
         quotas += changes - deficits
         # A worker above its quota releases the blocks that are cheapest to move, and then those of
         # the partitions of which it has the largest fraction.
-        is_cheap = (owners != targets) | (deficits > margins)[self._copies[:, ids]].any(axis=0)
-        positions = compute_positions(self._table.partition_indices[ids], targets)
-        order = np.argsort(positions + is_cheap)
-        ids, targets = ids[order], targets[order]
-        targets *= self._take_quotas(ids, targets, quotas)
+        ids = self._order[is_selected[self._order]]
+        targets, owners = self._targets[ids], self._owners[ids]
+        if targets.any():
+            is_cached = (deficits > margins)[self._copies.take(ids, 1)].any(axis=0)
+            positions = compute_positions(self._table.partition_indices[ids], targets)
+            order = np.argsort(positions + ((owners != targets) | is_cached))
+            ids, targets = ids[order], targets[order]
+            targets *= self._take_quotas(ids, targets, quotas)
         quotas = quotas.clip(1e-9) * (changes > 0)
         is_small = 2 * quotas.sum() < (fractions * self._costs.sum())[changes > 0].sum()
         last_owners = self._last_owners[ids]
@@ -239,7 +239,7 @@ class BlockAssignment:
     ) -> Integers:
         """Complete workers, which has one for each of ids. Those that have a copy are preferred."""
         is_receiver = quotas > 0
-        for copies in *filter(np.any, self._copies[:, ids]), np.zeros_like(ids):
+        for copies in *filter(np.any, self._copies.take(ids, 1).astype(int)), np.zeros_like(ids):
             indices = np.flatnonzero((workers == NO_WORKER) & (is_receiver[copies] | ~copies.any()))
             indices = indices[np.argsort(ids[indices])]
             ranged, striped = indices[is_consecutive[indices]], indices[~is_consecutive[indices]]
@@ -276,7 +276,7 @@ class BlockAssignment:
     def _find_retaining_workers(self, ids: Integers) -> Integers:
         """Return the worker that has kept each unowned block since an earlier job, if any."""
         workers = self._last_owners[ids]
-        is_retained = (self._copies[:, ids] == workers).any(axis=0) & ~self._is_orphaned[ids]
+        is_retained = (self._copies.take(ids, 1) == workers).any(axis=0) & ~self._is_orphaned[ids]
         return np.asarray(workers * (is_retained & (self._owners[ids] == NO_WORKER)))
 
     def _set_owners(self, block_ids: Integers, index: int) -> None:
