@@ -83,6 +83,20 @@ def _type_shared_add(typing_context: Any, array: Any, index: Any, value: Any, fl
     return types.void(array, types.int64, array.dtype, types.boolean), generate_code
 
 
+def _type_element_address(typing_context: Any, array: Any, index: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.ptrtoint(get_address(context, builder, signature, arguments, INT64), INT64)
+
+    return types.int64(array, types.int64), generate_code
+
+
+def _type_unrolling_barrier(typing_context: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        builder.asm(ir.FunctionType(ir.VoidType(), []), "", "", [], side_effect=True)
+
+    return types.void(), generate_code
+
+
 def _define_unary(signature: Any, build: Callable[[Any, Any], Any]) -> Any:
     def type_operation(typing_context: Any, value: Any) -> Any:
         return signature, lambda context, builder, _, arguments: build(builder, arguments[0])
@@ -107,6 +121,11 @@ fuse_multiply_add: Callable[[float, float, float], float] = intrinsic(_type_mult
 # prefetch_address(address, is_write) never faults. With is_write, which must be a constant, it
 # takes the line from other cores before it is needed.
 prefetch_address: Callable[[Any, bool], None] = intrinsic(prefer_literal=True)(_type_prefetch)
+# prevent_unrolling() emits no instruction, but LLVM does not unroll a loop that calls it. An unrolled
+# loop over the few entries of a row mispredicts its exit twice.
+prevent_unrolling: Callable[[], None] = intrinsic(_type_unrolling_barrier)
+# get_element_address(array, index) locates array.flat[index], with a constant stride.
+get_element_address: Callable[[Any, Any], int] = intrinsic(_type_element_address)
 # create_pointer(address, dtype) can be indexed like an array, without any check.
 create_pointer: Callable[[Any, Any], Any] = intrinsic(_type_pointer)
 # add_element(array, index, value, is_cross_thread) adds to array.flat[index], atomically if

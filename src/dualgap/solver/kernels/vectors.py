@@ -132,6 +132,19 @@ def _get_lane(typing_context: Any, vector: Any, lane: Any) -> Any:
     return vector.dtype(vector, types.int64), generate_code
 
 
+@_define_intrinsic
+def multiply_add(typing_context: Any, left: Any, right: Any, addend: Any) -> Any:
+    """Return left * right + addend with one rounding. The lanes are float64."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        first, second, third = arguments
+        if right != left:
+            second = build_broadcast(builder, second, left.count)
+        return call_llvm(builder, f"llvm.fma.v{left.count}f64", first.type, first, second, third)
+
+    return left(left, left if right == left else left.dtype, left), generate_code
+
+
 def _define_arithmetic(build: Callable[[Any, Any, Any], Any]) -> Any:
     def type_operation(typing_context: Any, left: Any, right: Any) -> Any:
         def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:

@@ -30,6 +30,7 @@ from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
     create_zeros,
     load_vector,
+    multiply_add,
     store_vector,
     sum_elements,
 )
@@ -248,10 +249,10 @@ def transform_dense(transposed: Floats, dense: Floats, size: int, result: Floats
             first = second = third = fourth = create_zeros(np.float64, LANE_COUNT)
             for column in range(len(dense)):
                 factors, values = load_vector(transposed, column * width + lane), dense[column]
-                first = first + factors * values[np.uint64(index)]
-                second = second + factors * values[np.uint64(index + 1)]
-                third = third + factors * values[np.uint64(index + 2)]
-                fourth = fourth + factors * values[np.uint64(index + 3)]
+                first = multiply_add(factors, values[np.uint64(index)], first)
+                second = multiply_add(factors, values[np.uint64(index + 1)], second)
+                third = multiply_add(factors, values[np.uint64(index + 2)], third)
+                fourth = multiply_add(factors, values[np.uint64(index + 3)], fourth)
             store_vector(result, index * width + lane, first)
             store_vector(result, (index + 1) * width + lane, second)
             store_vector(result, (index + 2) * width + lane, third)

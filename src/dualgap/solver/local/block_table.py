@@ -27,7 +27,13 @@ DENSE_FILTER_MASK = 4095
 _INTEGER_FIELDS = (
     *("address", "byte_count", "seed", "row_count", "label_count", "label_index"),
     *("column_start", "column_count", "target_count", "number_start", "number_count"),
-    *("has_listed_dense", "has_uncoded_dense", "interval_address", "factor_start"),
+    *(
+        "has_listed_dense",
+        "has_uncoded_dense",
+        "identity_count",
+        "interval_address",
+        "factor_start",
+    ),
 )
 BLOCK_TYPE = np.dtype(
     [(name, "u8" if name == "seed" else "i8") for name in _INTEGER_FIELDS]
@@ -58,8 +64,10 @@ class PageSource(Protocol):
 class PackedBlock:
     """A block whose digest has been verified. content may be mapped from a file.
 
-    A block with a source is streamed: see windows.py.
+    A block with a source is streamed: see windows.py. One that has_ranks is of ranked_copies.py.
     """
+
+    has_ranks = False
 
     def __init__(
         self,
@@ -119,6 +127,7 @@ class BlockTable(NamedTuple):
     dense_filter: Bytes
     max_tile_nonzero_count: int
     max_column_count: int
+    has_ranks: bool
     has_dense_values: bool = True
 
 
@@ -129,6 +138,7 @@ class _DictionaryTables(NamedTuple):
     numbers: Floats
     has_listed_dense: bool
     has_uncoded_dense: bool
+    identity_count: int
 
 
 class Targets:
@@ -160,10 +170,12 @@ class Targets:
             stop = FIRST_NUMBER_CODE + len(dictionary.numbers)
             numbers = np.zeros(1 << (stop - 1).bit_length())
             numbers[1], numbers[FIRST_NUMBER_CODE:stop] = 1.0, dictionary.numbers
+            is_identity = targets[len(columns) :] == np.arange(1, 2 * len(codes) + 2)
+            identity_count = int(is_identity.argmin())
             is_dense, dense_count = targets >= DENSE, len(self.dense_keys)
             counts = int(is_dense[: len(columns)].sum()), int(is_dense.sum())
             self._tables[dictionary] = _DictionaryTables(
-                targets, numbers, counts[0] < dense_count, counts[1] < dense_count
+                targets, numbers, counts[0] < dense_count, counts[1] < dense_count, identity_count
             )
         return self._tables[dictionary]
 
@@ -171,7 +183,7 @@ class Targets:
 def create_table(
     blocks: Sequence[PackedBlock], selection: Sequence[BlockSelection], targets: Targets
 ) -> BlockTable:
-    """blocks has the block of each item of selection."""
+    """blocks has the block of each item of selection. Either all have ranks, or none has."""
     all_targets, numbers, factors = [np.zeros(0, np.uint32)], [np.zeros(0)], list[float]()
     dictionaries: dict[Dictionary, tuple[int, ...]] = {}
     target_start = number_start = 0
@@ -179,7 +191,7 @@ def create_table(
         tables, column_count = targets.get_tables(dictionary), len(dictionary.columns)
         dictionaries[dictionary] = (
             *(target_start, column_count, len(tables.targets) - column_count),
-            *(number_start, len(tables.numbers), tables.has_listed_dense, tables.has_uncoded_dense),
+            *(number_start, len(tables.numbers), *tables[2:]),
         )
         all_targets.append(tables.targets)
         numbers.append(tables.numbers)
@@ -211,6 +223,7 @@ def create_table(
         dense_filter,
         max((block.header.max_tile_nonzero_count for block in blocks), default=0),
         max((len(dictionary.columns) for dictionary in dictionaries), default=0),
+        any(block.has_ranks for block in blocks),
     )
 
 

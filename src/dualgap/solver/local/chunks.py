@@ -24,7 +24,9 @@ PRIVATE_ENDS, SHARED_ENDS, VALUED_ENDS = range(3)
 # includes the block's shift, and the entry count omits the dense block and the padding.
 (LABELS, WEIGHTS, OFFSETS, NEGATIVE_SCALES, POSITIVE_SCALES, ENTRY_COUNTS, DENSE_VALUES) = range(7)
 # The elements of Chunk.status. CORRUPT_BLOCK is 0, or 1 plus the index of such a block.
-ROW_COUNT, CORRUPT_BLOCK, HAS_UNKNOWN_FEATURE = range(3)
+ROW_COUNT, CORRUPT_BLOCK, HAS_UNKNOWN_FEATURE, SHARED_KIND = range(4)
+# What Chunk.shared has. Among MIXED ranks, an item can be SHARED + a feature.
+FEATURES, RANKS, MIXED = range(3)
 # A row's private entries are padded with the number 0 to a multiple of this.
 PRIVATE_GROUP_SIZE = 4
 # This many elements after the last entry, the last end and the last position can be read, for
@@ -55,7 +57,8 @@ class TileBuffers(NamedTuple):
 class Chunk(NamedTuple):
     """Row i has the items from ends[kind, i] to ends[kind, i + 1] of each of the three lists.
 
-    private has private numbers, the rarest first, and shared has features. Their values are 1.
+    private has private numbers, the rarest first, and shared has features, or ranks if the blocks
+    have those. Their values are 1.
     valued has a private number or SHARED + a feature for each of values.
     """
 
@@ -86,7 +89,7 @@ def create_chunk(table: BlockTable, tile_count: int = CHUNK_TILE_COUNT) -> Chunk
     entry_count = max(capacity, min(_MAX_ENTRY_COUNT, tile_count * capacity)) + MAX_LOOKAHEAD
     row_count = tile_count * TILE_ROW_COUNT
     return Chunk(
-        allocate_aligned((3,), np.dtype(np.int64)),
+        allocate_aligned((4,), np.dtype(np.int64)),
         np.zeros((3, row_count + 1 + MAX_LOOKAHEAD), np.uint32),
         np.empty(entry_count, np.uint32),
         np.empty(entry_count, np.uint32),

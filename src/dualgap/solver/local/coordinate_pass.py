@@ -22,8 +22,9 @@ import numpy as np
 from dualgap.runtime.intrinsics import (
     add_element,
     cast_to_single,
-    get_array_address,
+    get_element_address,
     prefetch_address,
+    prevent_unrolling,
 )
 from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel, compile_subroutine
 from dualgap.solver.kernels.arrays import Floats, Integers, Records
@@ -33,6 +34,7 @@ from dualgap.solver.kernels.vectors import (
     create_zeros,
     load_fields,
     load_vector,
+    multiply_add,
     store_vector,
     sum_elements,
     sum_lanes,
@@ -52,7 +54,6 @@ from dualgap.solver.local.batches import (
     RowSettings,
     add_row_sums,
     load_batch,
-    sum_dense_products,
     transform_dense,
 )
 from dualgap.solver.local.block_table import SHARED, BlockTable
@@ -86,7 +87,7 @@ MEASURE_COUNT = 3
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 # Shared and valued records are prefetched this many entries ahead, and so are the first private
 # records of the row that is this many rows ahead.
-_ENTRY_DISTANCE, _ROW_DISTANCE, _UNCACHED_ENTRY_COUNT = 32, 2, 8
+_ENTRY_DISTANCE, _ROW_DISTANCE, _UNCACHED_ENTRY_COUNT = 32, 3, 12
 Sums = tuple[float, float, float]
 
 
@@ -221,10 +222,13 @@ def _add_dense_changes(
 ) -> None:
     for column in range(len(dense)):
         column_scales = ProductScales(scales[column, 0], scales[column, 1])
-        new = sum_dense_products(batch, NEW_DUAL, size, dense[column], column_scales)
-        old = sum_dense_products(batch, DUAL, size, dense[column], column_scales)
-        sums[0, column] += new[0] - old[0]
-        sums[1, column] += new[1] - old[1]
+        for limb in range(2 if column_scales.fraction_scale else 1):
+            total = 0
+            for index in range(size):
+                new = split_product(batch[NEW_DUAL + index], dense[column, index], column_scales)
+                old = split_product(batch[DUAL + index], dense[column, index], column_scales)
+                total += new[1] - old[1] if limb else new[0] - old[0]
+            sums[limb, column] += total
 
 
 @compile_subroutine
@@ -250,10 +254,13 @@ def _take_steps(
         sums = _sum_row(settings, chunk, start + index, records, state, private, common)
         changes = squares = create_zeros(np.float64, LANE_COUNT)
         for lane in range(0, width, LANE_COUNT):
+            prevent_unrolling()
             values = load_vector(transformed, index * width + lane)
-            model_change = load_vector(model.slopes, lane) * private + load_vector(offsets, lane)
-            changes = changes + values * model_change
-            squares = squares + values * values
+            point = multiply_add(
+                load_vector(model.slopes, lane), private, load_vector(offsets, lane)
+            )
+            changes = multiply_add(values, point, changes)
+            squares = multiply_add(values, values, squares)
         margin, weight = batch[MARGIN + index] + sums[0], batch[WEIGHT + index]
         local_margin = margin + sums[1] + sum_lanes(changes)
         curvature = model.gain * sum_lanes(squares) + sums[2]
@@ -281,25 +288,37 @@ def _take_steps(
         batch[NEW_DUAL + index] = old_dual + change
         # These execute during the step's latency, and a misprediction below does not discard them.
         upcoming = np.int64(chunk.ends[PRIVATE_ENDS, np.uint64(start + index + _ROW_DISTANCE)])
-        for entry in range(upcoming, upcoming + _UNCACHED_ENTRY_COUNT):
-            _prefetch_record(state.private, chunk.private[np.uint64(entry)])
+        for entry in range(_UNCACHED_ENTRY_COUNT):
+            _prefetch_record(state.private, chunk.private[np.uint64(upcoming + entry)])
         if change != 0.0:
             dense_step = change * (settings.rows.dual_unit * model.gain)
             for lane in range(0, width, LANE_COUNT):
+                prevent_unrolling()
                 values = load_vector(transformed, index * width + lane)
-                store_vector(offsets, lane, load_vector(offsets, lane) + values * dense_step)
+                store_vector(
+                    offsets, lane, multiply_add(values, dense_step, load_vector(offsets, lane))
+                )
             _update_records(settings, chunk, start + index, old_dual, change, records, state)
 
 
 @compile_inline_subroutine
 def _prefetch_record(records: Any, number: Any) -> None:
-    prefetch_address(get_array_address(records) + records.strides[0] * np.int64(number), True)
+    prefetch_address(get_element_address(records, number), True)
 
 
 @compile_inline_subroutine
 def _list_entries(chunk: Chunk, kind: int, row: int) -> range:
     ends = chunk.ends
     return range(np.uint64(ends[kind, np.uint64(row)]), np.uint64(ends[kind, np.uint64(row + 1)]))
+
+
+@compile_inline_subroutine
+def _list_groups(chunk: Chunk, row: int) -> range:
+    start, stop = (
+        chunk.ends[PRIVATE_ENDS, np.uint64(row)],
+        chunk.ends[PRIVATE_ENDS, np.uint64(row + 1)],
+    )
+    return range(start // PRIVATE_GROUP_SIZE, stop // PRIVATE_GROUP_SIZE)
 
 
 @compile_inline_subroutine
@@ -316,11 +335,13 @@ def _sum_row(
     sums, distance = (0.0, 0.0, 0.0), np.uint64(_ENTRY_DISTANCE)
     if records.is_wide:
         for entry in _list_entries(chunk, SHARED_ENDS, row):
+            prevent_unrolling()
             _prefetch_record(records.wide, chunk.shared[entry + distance])
             sums = _add_entry(sums, records.wide[chunk.shared[entry]], settings, 1.0, common)
     else:
         margin, slope, change, gain = 0.0, np.float32(0), 0.0, np.float32(0)
         for entry in _list_entries(chunk, SHARED_ENDS, row):
+            prevent_unrolling()
             _prefetch_record(records.compact, chunk.shared[entry + distance])
             record = records.compact[chunk.shared[entry]]
             record_gain = cast_to_single(record.gain << 16)
@@ -332,15 +353,18 @@ def _sum_row(
         sums = margin, change, np.float64(gain)
     if settings.has_thresholds:
         for entry in _list_entries(chunk, PRIVATE_ENDS, row):
+            prevent_unrolling()
             sums = _add_entry(sums, state.private[chunk.private[entry]], settings, 1.0, private)
     else:
         own = _sum_private(state.private, chunk, row, private)
         sums = sums[0] + own[0], sums[1] + own[1], sums[2] + own[2]
     for entry in _list_entries(chunk, VALUED_ENDS, row):
+        prevent_unrolling()
         number, upcoming = chunk.valued[entry], chunk.valued[entry + distance]
         _prefetch_record(_select_records(records, state, upcoming), upcoming % SHARED)
         is_slot = upcoming >= SHARED
-        _prefetch_record(records.slot_sums if is_slot else state.private_sums, upcoming % SHARED)
+        limbs = records.slot_sums if is_slot else state.private_sums
+        _prefetch_record(limbs, 2 * (upcoming % SHARED))
         record = _select_records(records, state, number)[np.uint64(number % SHARED)]
         progress = common if number >= SHARED else private
         sums = _add_entry(sums, record, settings, chunk.values[entry], progress)
@@ -356,11 +380,8 @@ def _select_records(records: SparseRecords, state: ThreadState, number: Any) -> 
 def _sum_private(records: Records, chunk: Chunk, row: int, progress: float) -> Sums:
     """The same as _add_entry for values of 1 and thresholds of 0, in vectors."""
     margin, fields, numbers = 0.0, create_zeros(np.float32, 4), chunk.private
-    start, stop = (
-        chunk.ends[PRIVATE_ENDS, np.uint64(row)],
-        chunk.ends[PRIVATE_ENDS, np.uint64(row + 1)],
-    )
-    for group in range(start // PRIVATE_GROUP_SIZE, stop // PRIVATE_GROUP_SIZE):
+    for group in _list_groups(chunk, row):
+        prevent_unrolling()
         entry = PRIVATE_GROUP_SIZE * group
         first, second = records[numbers[np.uint64(entry)]], records[numbers[np.uint64(entry + 1)]]
         third = records[numbers[np.uint64(entry + 2)]]
@@ -399,17 +420,21 @@ def _update_records(
     step, integer = np.float32(change * settings.rows.dual_unit), np.int64(change)
     is_cross_thread = settings.rows.is_cross_thread
     for entry in _list_entries(chunk, SHARED_ENDS, row):
+        prevent_unrolling()
         rank = np.int64(chunk.shared[entry])
         if records.is_wide:
             record = records.wide[chunk.shared[entry]]
             record.offset += record.gain * step
         word = 4 * rank + 1 if records.is_wide else 2 * rank
         add_element(records.words, word, integer, is_cross_thread)
-    for entry in _list_entries(chunk, PRIVATE_ENDS, row):
-        record = state.private[chunk.private[entry]]
-        record.offset += record.gain * step
-        record.change += integer
+    for group in _list_groups(chunk, row):
+        prevent_unrolling()
+        for lane in range(PRIVATE_GROUP_SIZE):
+            record = state.private[chunk.private[np.uint64(PRIVATE_GROUP_SIZE * group + lane)]]
+            record.offset += record.gain * step
+            record.change += integer
     for entry in _list_entries(chunk, VALUED_ENDS, row):
+        prevent_unrolling()
         number, value = chunk.valued[entry], chunk.values[entry]
         index, is_slot = np.int64(number % SHARED), number >= SHARED
         record = _select_records(records, state, number)[np.uint64(index)]

@@ -25,6 +25,7 @@ from dualgap.runtime.intrinsics import (
     get_array_address,
     load_word,
     prefetch_to_level_2,
+    prevent_unrolling,
 )
 from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel, compile_subroutine
 from dualgap.solver.local.block_table import (
@@ -40,15 +41,19 @@ from dualgap.solver.local.chunks import (
     CORRUPT_BLOCK,
     DENSE_VALUES,
     ENTRY_COUNTS,
+    FEATURES,
     LABELS,
     MAX_LOOKAHEAD,
+    MIXED,
     NEGATIVE_SCALES,
     OFFSETS,
     POSITIVE_SCALES,
     PRIVATE_ENDS,
     PRIVATE_GROUP_SIZE,
+    RANKS,
     ROW_COUNT,
     SHARED_ENDS,
+    SHARED_KIND,
     VALUED_ENDS,
     WEIGHTS,
     Chunk,
@@ -67,6 +72,7 @@ def decode_chunk(table: BlockTable, visits: Visits, start: int, chunk: Chunk) ->
     After a corrupt tile, the chunk has no rows and no visit remains.
     """
     row_count, ends = 0, chunk.ends
+    chunk.status[SHARED_KIND] = RANKS if table.has_ranks else FEATURES
     max_row_count = len(chunk.positions) - MAX_LOOKAHEAD - TILE_ROW_COUNT
     max_end = len(chunk.private) - MAX_LOOKAHEAD - chunk.buffers.entry_capacity
     while start < len(visits.tiles) and row_count <= max_row_count:
@@ -104,6 +110,7 @@ def _prefetch_tiles(table: BlockTable, visits: Visits, index: int) -> None:
     offsets = load_word(_locate_offsets(table, tile))
     first, address = offsets & 2**32 - 1, table.blocks[np.uint64(tile >> TILE_SHIFT)].address
     for line in range(0, min(_MAX_PREFETCH_BYTE_COUNT, (offsets >> 32) - first) + 63, 64):
+        prevent_unrolling()
         prefetch_to_level_2(address + first + line)
 
 
@@ -121,7 +128,7 @@ def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: i
         return -1
     end, first_row = position + 8 * word_count, TILE_ROW_COUNT * index
     size = min(TILE_ROW_COUNT, block.row_count - first_row)
-    position, starts, has_exceptions = _unpack_lists(table, block, position, end, size, chunk)
+    position, starts, has_moved = _unpack_lists(table, block, position, end, size, chunk)
     column_count = _unpack_fields(table, block, position, end, starts[-1], size, chunk, first)
     if column_count < 0:
         return -1
@@ -137,7 +144,8 @@ def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: i
         factor = table.factors[np.uint64(block.factor_start + intervals[row])]
         fields[NEGATIVE_SCALES, np.uint64(first + row)] *= factor
         fields[POSITIVE_SCALES, np.uint64(first + row)] *= factor
-    return _merge_lists(table, starts, has_exceptions, column_count, mask, size, chunk, first)
+    exceptions = has_moved, block.has_uncoded_dense != 0 and not table.has_ranks
+    return _merge_lists(table, starts, exceptions, column_count, mask, size, chunk, first)
 
 
 @compile_inline_subroutine
@@ -147,8 +155,8 @@ def _unpack_lists(
     """Fill the buffers counts and items. Coded and valued items become targets.
 
     Return the next position, which exceeds end if the lists are invalid; the index of the first
-    item of each list but tier 0, followed by the number of valued items; and whether a binary item
-    may belong to another list of the chunk.
+    item of each list but tier 0, followed by the number of valued items; and whether the
+    target of a binary item is not private.
     """
     counts, buffer, union = chunk.buffers.counts, chunk.buffers.items, np.uint32(0)
     table_address = get_array_address(table.targets) + 4 * (block.column_start + block.column_count)
@@ -166,13 +174,15 @@ def _unpack_lists(
         if not is_valid or total + count > table.max_tile_nonzero_count:
             return end + 1, (0, 0, 0, 0, 0, 0), False
         address = get_array_address(buffer) + 4 * total
-        position, total = unpack_array(position, address, count, 0), total + count
+        is_identity = kind < TIER_COUNT and base + (1 << width) <= block.identity_count
+        position = unpack_array(position, address, count, (base + 1) * is_identity)
+        total += count
         if position >= end:
             return end + 1, (0, 0, 0, 0, 0, 0), False
         items = create_pointer(address, np.uint32)
         if kind < TIER_COUNT:
             targets = create_pointer(table_address + 4 * base, np.uint32)
-            for entry in range(count):
+            for entry in range(0 if is_identity else count):
                 items[entry] = target = targets[items[entry]]
                 union = np.uint32(union | target)
         elif kind == VALUED:
@@ -184,7 +194,7 @@ def _unpack_lists(
                 if block.has_uncoded_dense and key & 1:
                     items[entry] = _find_target(table, key >> 1)
     starts = tier_1, tier_2, tier_3, uncoded, valued, count
-    return position, starts, bool(union >= SHARED) or block.has_uncoded_dense != 0
+    return position, starts, bool(union >= SHARED)
 
 
 @compile_inline_subroutine
@@ -261,6 +271,7 @@ def _append_items(target: int, source: int, count: int) -> tuple[int, int]:
     copy_line(target, source)
     if count > 16:
         for line in range(64, 4 * count, 64):
+            prevent_unrolling()
             copy_line(target + line, source + line)
     return target + 4 * count, source + 4 * count
 
@@ -275,7 +286,9 @@ def _add_entry(chunk: Chunk, row: int, ends: Any, target: int, value: float) -> 
         chunk.valued[np.uint64(valued)], chunk.values[np.uint64(valued)] = target, value
         valued += 1
     elif target >= SHARED:
-        chunk.shared[np.uint64(shared)] = target & TARGET_MASK
+        has_ranks = chunk.status[SHARED_KIND] != FEATURES
+        chunk.shared[np.uint64(shared)] = target if has_ranks else target & TARGET_MASK
+        chunk.status[SHARED_KIND] = MIXED if has_ranks else FEATURES
         shared += 1
     else:
         chunk.private[np.uint64(private)] = target
@@ -284,30 +297,33 @@ def _add_entry(chunk: Chunk, row: int, ends: Any, target: int, value: float) -> 
 
 
 @compile_inline_subroutine
-def _move_exceptions(table: BlockTable, chunk: Chunk, row: int, firsts: Any, ends: Any) -> Any:
-    """Move each binary entry of the last row to where its target belongs. Return the new ends."""
-    private_end, shared_end, _ = ends
-    ends = firsts
-    for entry in range(firsts[SHARED_ENDS], shared_end):
-        target = _find_target(table, _to_int64(chunk.shared[np.uint64(entry)]))
-        ends = _add_entry(chunk, row, ends, target, 1.0)
-    for entry in range(firsts[PRIVATE_ENDS], private_end):
-        ends = _add_entry(chunk, row, ends, _to_int64(chunk.private[np.uint64(entry)]), 1.0)
-    return ends
+def _remove_targets(chunk: Chunk, start: int, stop: int) -> int:
+    """Move the private items that are no private numbers to the buffer codes, and count them."""
+    count = 0
+    for entry in range(start, stop):
+        prevent_unrolling()
+        # Writing every target to both lists avoids an unpredictable branch.
+        target = chunk.private[np.uint64(entry)]
+        chunk.private[np.uint64(entry - count)] = chunk.buffers.codes[np.uint64(count)] = target
+        count += target >> 31
+    return count
 
 
 @compile_inline_subroutine
 def _merge_lists(
     table: BlockTable,
     starts: tuple[int, ...],
-    has_exceptions: bool,
+    exceptions: tuple[bool, bool],
     column_count: int,
     mask: int,
     size: int,
     chunk: Chunk,
     first: int,
 ) -> int:
-    """Append the entries of the rows in mask, and return the chunk's row count."""
+    """Append the entries of the rows in mask, and return the chunk's row count.
+
+    exceptions tells whether coded and whether uncoded binary items can belong elsewhere.
+    """
     counts, items, numbers = chunk.buffers.counts, chunk.buffers.items, chunk.buffers.numbers
     tier_0, valued_entry, row = get_array_address(items), 0, first
     tier_1, tier_2, tier_3 = tier_0 + 4 * starts[0], tier_0 + 4 * starts[1], tier_0 + 4 * starts[2]
@@ -333,13 +349,26 @@ def _merge_lists(
         if row < first + index:
             chunk.positions[np.uint64(row)] = chunk.positions[np.uint64(first + index)]
             for field in range(len(chunk.fields)):
+                prevent_unrolling()
                 chunk.fields[field, np.uint64(row)] = chunk.fields[field, np.uint64(first + index)]
-        if has_exceptions:
-            ends = _move_exceptions(table, chunk, row, firsts, ends)
+        if exceptions[1]:
+            stop, ends = ends[SHARED_ENDS], (ends[0], firsts[SHARED_ENDS], ends[2])
+            for entry in range(firsts[SHARED_ENDS], stop):
+                prevent_unrolling()
+                target = _find_target(table, _to_int64(chunk.shared[np.uint64(entry)]))
+                ends = _add_entry(chunk, row, ends, target, 1.0)
+        if exceptions[0]:
+            count = _remove_targets(chunk, firsts[PRIVATE_ENDS], ends[PRIVATE_ENDS])
+            ends = ends[PRIVATE_ENDS] - count, ends[SHARED_ENDS], ends[VALUED_ENDS]
+            for entry in range(count):
+                prevent_unrolling()
+                ends = _add_entry(chunk, row, ends, _to_int64(chunk.buffers.codes[entry]), 1.0)
         for entry in range(valued_first, valued_entry):
+            prevent_unrolling()
             target = _to_int64(items[np.uint64(valued_start + entry)])
             ends = _add_entry(chunk, row, ends, target, numbers[np.uint64(entry)])
         for column in range(column_count):
+            prevent_unrolling()
             start = valued_count + (1 + TILE_ROW_COUNT) * column
             value = numbers[np.uint64(start + 1 + index)]
             if value != 0:
