@@ -33,6 +33,8 @@ from dualgap.runtime.intrinsics import (
 )
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 
+Floats = NDArray[np.float64]
+Indices = NDArray[np.uint32]
 Integers = NDArray[np.int64]
 
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
@@ -44,7 +46,9 @@ _TIER_BASES = np.array([*TIER_BASES, 0])
 # holds the other 12, a tagged code, and _OVERFLOW if less frequent features have the same slot.
 _FEATURE_MULTIPLIER, _SLOT_BITS = np.uint32(4 * 0x278DDE6D), 18
 _SLOT_SHIFT, _OVERFLOW, _SLOT_VALUE_MASK = 32 - _SLOT_BITS, 2**19, 2**20 - 1
-_COUNTER_BITS, _COUNTER_MASK = 10, 2**10 - 1
+_REMAINDER_MULTIPLIER = np.uint32((int(_FEATURE_MULTIPLIER) << _SLOT_BITS) % 2**32)
+_OVERFLOW_PAIR = (_OVERFLOW >> _TAG_SHIFT) * (2**32 + 1)
+_ONE_BITS = 0x3FF << 52
 
 _compute_sections_start = compile_inline_kernel(compute_sections_start)
 
@@ -59,21 +63,27 @@ class Lookup(NamedTuple):
 class Tables(NamedTuple):
     """overflow has the features that lost their slot, and numbers the bits of each number code."""
 
-    feature_slots: NDArray[np.uint32]
+    feature_slots: Indices
     overflow: Lookup
-    overflow_codes: NDArray[np.uint32]
+    overflow_codes: Indices
     numbers: Lookup
 
 
 class _Tile(NamedTuple):
-    """counts has the length of each list in each row, and totals in all. codes is scratch space."""
+    """counts has the length of each list in each row, and totals in all.
 
-    lists: NDArray[np.uint32]
-    counts: NDArray[np.uint32]
+    codes and values are the numbers of the list VALUED. tags and items are scratch space.
+    """
+
+    lists: Indices
+    counts: Indices
     totals: NDArray[Any]
-    codes: NDArray[np.uint32]
-    values: NDArray[np.float64]
-    columns: NDArray[np.float64]
+    codes: Indices
+    values: Floats
+    column_codes: Indices
+    column_values: Floats
+    tags: Indices
+    items: Indices
 
 
 @functools.lru_cache(maxsize=4)
@@ -122,18 +132,25 @@ def _fill_slots(lookup: Lookup) -> None:
 
 
 @compile_kernel(_nrt=False)
-def _pack_numbers(position: int, lookup: Lookup, source: int, count: int, codes: Any) -> int:
-    values, has_literals = create_pointer(source, np.float64), False
-    for index in range(count):
-        value = values[index]
-        bits = np.uint64(cast_to_bits(value))
-        code = _find_index(lookup, bits)
-        if (code == 0) & (bits != 0):
+def _find_number_codes(lookup: Lookup, values: Floats, codes: Indices) -> None:
+    bits, is_binary = create_pointer(get_array_address(values), np.int64), True
+    for index in range(len(values)):
+        codes[index] = bits[index] == _ONE_BITS
+        is_binary &= (bits[index] == 0) | (bits[index] == _ONE_BITS)
+    for index in range(0 if is_binary else len(values)):
+        code, value = _find_index(lookup, bits[index]), values[index]
+        if (code == 0) & (bits[index] != 0):
             code = SINGLE_LITERAL if np.float32(value) == value else DOUBLE_LITERAL
             code = code if value == value else MISSING_NUMBER
-            has_literals |= code != MISSING_NUMBER
         codes[index] = code
-    end = pack_array(position, get_array_address(codes), count)
+
+
+@compile_kernel(_nrt=False)
+def _pack_numbers(position: int, codes: Indices, values: Floats, count: int) -> int:
+    """Only the values of literals are read."""
+    end, has_literals = pack_array(position, get_array_address(codes), count), False
+    for index in range(count):
+        has_literals |= (codes[index] == SINGLE_LITERAL) | (codes[index] == DOUBLE_LITERAL)
     if has_literals:
         create_pointer(position, np.uint8)[0] |= LITERAL_FLAG
         for index in range(count):
@@ -147,70 +164,79 @@ def _pack_numbers(position: int, lookup: Lookup, source: int, count: int, codes:
 
 
 @compile_kernel(_nrt=False)
-def _find_codes(tables: Tables, features: NDArray[np.uint32], codes: NDArray[np.uint32]) -> Any:
-    """Store the tagged code of each feature, and return the largest feature plus 1, or 0."""
-    slots, feature_count = tables.feature_slots, np.uint32(0)
-    # This loop has no branch, so its cache misses overlap.
+def _find_items(tables: Tables, features: Indices, tags: Indices, items: Indices) -> Any:
+    """Store the tag and the item of each feature, and return the largest feature plus 1, or 0.
+
+    The loops are separate so that all but the one with the cache misses are vectorized.
+    """
+    feature_count = np.uint32(0)
     for index in range(len(features)):
-        hashed = np.uint32(features[index] * _FEATURE_MULTIPLIER)
-        slot = slots[np.uint32(hashed >> _SLOT_SHIFT)]
-        is_match = np.uint32(slot ^ np.uint32(hashed << _SLOT_BITS)) <= _SLOT_VALUE_MASK
-        codes[index] = slot & (_OVERFLOW - 1) if is_match else slot & _OVERFLOW | _UNCODED_CODE
+        items[index] = np.uint32(features[index] * _FEATURE_MULTIPLIER) >> _SLOT_SHIFT
         feature_count = max(feature_count, np.uint32(features[index] + 1))
     for index in range(len(features)):
-        if codes[index] >= _OVERFLOW:
-            codes[index] = tables.overflow_codes[_find_index(tables.overflow, features[index])]
+        items[index] = tables.feature_slots[items[index]]
+    for index in range(len(features)):
+        slot, remainder = items[index], np.uint32(features[index] * _REMAINDER_MULTIPLIER)
+        is_match = np.uint32(slot ^ remainder) <= _SLOT_VALUE_MASK
+        code = np.uint32(slot & (_OVERFLOW - 1) if is_match else slot & _OVERFLOW | _UNCODED_CODE)
+        tags[index] = tag = np.uint32(code >> _TAG_SHIFT)
+        items[index] = features[index] if tag == UNCODED else np.uint32(code & _ITEM_MASK)
+    pairs = create_pointer(get_array_address(tags), np.int64)
+    for pair in range(0, len(features) + 1 >> 1, 4):
+        if (pairs[pair] | pairs[pair + 1] | pairs[pair + 2] | pairs[pair + 3]) & _OVERFLOW_PAIR:
+            for index in range(2 * pair, min(2 * pair + 8, len(features))):
+                if tags[index] > _COLUMN:
+                    code = tables.overflow_codes[_find_index(tables.overflow, features[index])]
+                    tags[index] = code >> _TAG_SHIFT
+                    items[index] = features[index] if code == _UNCODED_CODE else code & _ITEM_MASK
     return np.int64(feature_count)
 
 
 @compile_kernel(_nrt=False)
-def _list_binary(tables: Tables, offsets: Integers, indices: Any, tile: _Tile) -> Any:
-    """offsets are those of the tile's rows. Return the result of _find_codes."""
-    features, codes, totals = indices[offsets[0] : offsets[-1]], tile.codes, tile.totals
-    feature_count = _find_codes(tables, features, codes)
-    items = create_pointer(get_array_address(tile.lists), np.uint32)
+def _list_binary(tables: Tables, offsets: Integers, indices: Indices, tile: _Tile) -> Any:
+    """offsets are those of the tile's rows. Return the result of _find_items."""
+    tags, items, cursors, counts = tile.tags, tile.items, tile.totals, tile.counts
+    feature_count = _find_items(tables, indices[offsets[0] : offsets[-1]], tags, items)
+    lists, stride = create_pointer(get_array_address(tile.lists), np.uint32), tile.lists.shape[1]
     for kind in range(LIST_COUNT):
-        totals[kind] = kind * tile.lists.shape[1]
+        cursors[kind] = kind * stride
     for row in range(len(offsets) - 1):
         for kind in range(LIST_COUNT):
-            tile.counts[kind, row] = 0
-        stop, first_column = offsets[row + 1] - offsets[0], totals[_COLUMN]
-        for start in range(offsets[row] - offsets[0], stop, _COUNTER_MASK):
-            # One register holds the counts of all lists. In memory, they would stall each entry.
-            counters: Any = 0
-            for entry in range(np.uint64(start), np.uint64(min(stop, start + _COUNTER_MASK))):
-                code, feature = codes[entry], features[entry]
-                tag = np.uint64(code >> _TAG_SHIFT)
-                shift = _COUNTER_BITS * np.int64(tag)
-                item = code & _ITEM_MASK | feature * (tag == UNCODED)
-                items[totals[tag] + (counters >> shift & _COUNTER_MASK)] = item
-                counters += 1 << shift
-            for kind in range(LIST_COUNT):
-                count = counters >> _COUNTER_BITS * kind & _COUNTER_MASK
-                totals[kind] += count
-                tile.counts[kind, row] += count
-        for entry in range(first_column, totals[_COLUMN]):
-            tile.columns[items[entry], row] = 1.0
+            counts[kind, row] = cursors[kind]
+        start, stop = offsets[row] - offsets[0], offsets[row + 1] - offsets[0]
+        for entry in range(np.uint64(start), np.uint64(stop)):
+            tag = tags[entry]
+            cursor = cursors[tag]
+            lists[cursor], cursors[tag] = items[entry], cursor + 1
+        for entry in range(counts[_COLUMN, row], cursors[_COLUMN]):
+            tile.column_codes[lists[entry], row] = 1
     for kind in range(LIST_COUNT):
-        totals[kind] -= kind * tile.lists.shape[1]
+        counts[kind, len(offsets) - 1] = cursors[kind]
+        for row in range(TILE_ROW_COUNT):
+            counts[kind, row] = counts[kind, row + 1] - counts[kind, row]
+        cursors[kind] -= kind * stride
     return feature_count
 
 
 @compile_kernel(_nrt=False)
-def _list_valued(tables: Tables, offsets: Integers, indices: Any, values: Any, tile: _Tile) -> Any:
+def _list_valued(
+    tables: Tables, offsets: Integers, indices: Indices, values: Floats, tile: _Tile
+) -> Any:
     """Like _list_binary, and after it, because that overwrites the list VALUED."""
-    features, values = indices[offsets[0] : offsets[-1]], values[offsets[0] : offsets[-1]]
-    feature_count, count = _find_codes(tables, features, tile.codes), 0
+    tags, items, codes, count = tile.tags, tile.items, tile.codes, 0
+    feature_count = _find_items(tables, indices[offsets[0] : offsets[-1]], tags, items)
+    values = values[offsets[0] : offsets[-1]]
+    _find_number_codes(tables.numbers, values, codes)
     for row in range(len(offsets) - 1):
         row_start, start, stop = count, offsets[row] - offsets[0], offsets[row + 1] - offsets[0]
         for entry in range(np.uint64(start), np.uint64(stop)):
-            tag, item = tile.codes[entry] >> _TAG_SHIFT, np.uint64(tile.codes[entry] & _ITEM_MASK)
+            tag, item = tags[entry], items[entry]
             if tag == _COLUMN:
-                tile.columns[item, row] = values[entry]
+                tile.column_codes[item, row] = codes[entry]
+                tile.column_values[item, row] = values[entry]
             else:
-                code: Any = np.int64(item) + _TIER_BASES[tag]
-                tile.lists[VALUED, count] = 2 * features[entry] + 1 if tag == UNCODED else 2 * code
-                tile.values[count] = values[entry]
+                tile.lists[VALUED, count] = 2 * (item + _TIER_BASES[tag]) + (tag == UNCODED)
+                codes[count], tile.values[count] = codes[entry], values[entry]
                 count += 1
         tile.counts[VALUED, row] = count - row_start
     tile.totals[VALUED] = count
@@ -219,7 +245,7 @@ def _list_valued(tables: Tables, offsets: Integers, indices: Any, values: Any, t
 
 @compile_kernel(_nrt=False)
 def _pack_tile(
-    position: int, numbers: Lookup, tile: _Tile, fields: Any, start: int, size: int
+    position: int, numbers: Lookup, tile: _Tile, fields: Floats, start: int, size: int
 ) -> Any:
     """Write a section with a checksum of 0. Return its end, which is aligned like position."""
     store_word(position, 0)
@@ -227,30 +253,32 @@ def _pack_tile(
     for kind in range(LIST_COUNT):
         end = pack_array(end, get_array_address(tile.counts[kind]), size)
         end = pack_array(end, get_array_address(tile.lists[kind]), tile.totals[kind])
-    end = _pack_numbers(
-        end, numbers, get_array_address(tile.values), tile.totals[VALUED], tile.codes
-    )
+    end = _pack_numbers(end, tile.codes, tile.values, tile.totals[VALUED])
     for field in range(len(fields)):
-        end = _pack_numbers(
-            end, numbers, get_array_address(fields[field]) + 8 * start, size, tile.codes
-        )
-    for column in range(len(tile.columns)):
-        end = _pack_numbers(end, numbers, get_array_address(tile.columns[column]), size, tile.codes)
+        values = fields[field][start : start + size]
+        _find_number_codes(numbers, values, tile.codes)
+        end = _pack_numbers(end, tile.codes, values, size)
+    for column in range(len(tile.column_codes)):
+        end = _pack_numbers(end, tile.column_codes[column], tile.column_values[column], size)
         for row in range(TILE_ROW_COUNT):
-            tile.columns[column, row] = 0.0
+            tile.column_codes[column, row] = 0
     store_word(end, 0)
     return end + (position - end & 7)
 
 
 def create_tile(capacity: int, column_count: int) -> _Tile:
     """capacity is at least the nonzero count of any tile."""
+    tags, items, codes = np.empty((3, capacity + TILE_ROW_COUNT), np.uint32)
     return _Tile(
         np.empty((LIST_COUNT, capacity + 1), np.uint32),
-        np.empty((LIST_COUNT, TILE_ROW_COUNT), np.uint32),
+        np.empty((LIST_COUNT, TILE_ROW_COUNT + 1), np.uint32),
         np.empty(LIST_COUNT, np.int64),
-        np.empty(capacity + TILE_ROW_COUNT, np.uint32),
+        codes,
         np.empty(capacity),
-        np.zeros((column_count, TILE_ROW_COUNT)),
+        np.zeros((column_count, TILE_ROW_COUNT), np.uint32),
+        np.empty((column_count, TILE_ROW_COUNT)),
+        tags,
+        items,
     )
 
 
