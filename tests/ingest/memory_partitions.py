@@ -10,6 +10,7 @@ from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
 from dualgap.ingest.segments import encode_segments
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
+from dualgap.rows.row_identity import decode_sketch
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import merge_summaries
 from dualgap.schema.specification import FeatureSpecification
@@ -47,7 +48,7 @@ class MemoryPartitions:
         self.blobs |= {compute_digest(item.content): item.content for item in segments}
         summary = merge_summaries(segment.summary for segment in segments)
         fields |= {
-            "row_identity": segments[-1].row_identity,
+            "row_identity": decode_sketch(segments[-1].sketch).create_identity(specification),
             "unterminated_length": unterminated_length,
         }
         return Partition(f"{digest}-0-", name, digest, summary, summary.feature_count, **fields)

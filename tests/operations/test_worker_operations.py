@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from dualgap.errors import UnavailableError
+from dualgap.operations.import_requests import ListWorkerFiles
 from dualgap.operations.worker_calls import run_operation
-from dualgap.operations.worker_operations import ListWorkerFiles
 from dualgap.worker import operations
 
 

@@ -21,6 +21,7 @@ from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.sources import Listing
 from dualgap.client.datasets.submissions import submit_with_sources
+from dualgap.client.datasets.worker_sources import WorkerFiles
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.session.connection import Connection
 from dualgap.client.session.loop_thread import LoopThread
@@ -133,9 +134,6 @@ class Client:
             ImportRules(replace, missing, overwrite, append, window_seconds),
             dry_run,
         )
-        with delay_forks():
-            from dualgap.client.datasets.worker_sources import WorkerFiles
-
         local_files, worker_files = LocalFiles(read_options), WorkerFiles(connection, paths)
 
         async def list_sources(

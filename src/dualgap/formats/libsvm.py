@@ -12,6 +12,7 @@ from dualgap.formats.source import TABLE_OPTIONS, Batch, Chunks, IndexedSource, 
 from dualgap.formats.text import (
     CARRIAGE_RETURN,
     LINE_FEED,
+    TextSource,
     create_text_chunk,
     estimate_line_count,
     quote_text,
@@ -39,9 +40,7 @@ MAX_EXACT_MANTISSA = 2**53
 MAX_EXPONENT = 10**12
 
 
-class LibsvmSource(IndexedSource):
-    position_unit = "line"
-
+class LibsvmSource(TextSource, IndexedSource):
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
         request.refuse_options(TABLE_OPTIONS, "LIBSVM files")

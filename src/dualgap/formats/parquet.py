@@ -73,6 +73,8 @@ TRAILER_BYTE_COUNT = 9
 # Each choice of label and weight columns costs one more hash of the file.
 MAX_ALTERNATIVE_COUNT = 64
 SAMPLE_ROW_COUNT = 1000
+# The reader of each part parses the whole footer, and may scan columns of floats for their roles.
+MIN_PART_ROW_COUNT, MAX_PART_COUNT = 2**19, 64
 
 
 def open_parquet_source(request: ReadRequest) -> Source:
@@ -135,13 +137,30 @@ class ParquetSource(Source):
         groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))
         return int(self._metadata.num_rows or sum(group.num_rows for group in groups))
 
+    def list_part_bounds(self) -> Sequence[int]:
+        """A part is the fewest consecutive row groups that have enough rows."""
+        min_row_count = max(MIN_PART_ROW_COUNT, self.estimate_row_count() / MAX_PART_COUNT)
+        bounds, row_count = [0], 0
+        for index in range(self._metadata.num_row_groups):
+            if row_count >= min_row_count:
+                bounds.append(index)
+                row_count = 0
+            row_count += self._metadata.row_group(index).num_rows
+        return [*bounds, self._metadata.num_row_groups]
+
+    def count_earlier_positions(self) -> int:
+        indices = range(self.part.start if self.part else 0)
+        return sum(self._metadata.row_group(index).num_rows for index in indices)
+
     def read_chunks(self) -> Chunks:
         metadata = self._metadata
         names = [self._fields[name].name for name in self._used_names]
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
         _require_row_count(sum(group.num_rows for group in groups), self.estimate_row_count())
-        self._refuse_concatenation(groups)
-        for indices, value_count in _merge_row_groups(groups):
+        part = self.part or range(len(groups))
+        if part.start == 0:
+            self._refuse_concatenation(groups)
+        for indices, value_count in _merge_row_groups(groups, part):
             if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
                 yield self._create_chunk(functools.partial(self._read_groups, indices, names))
                 continue
@@ -505,10 +524,10 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         )
 
 
-def _merge_row_groups(groups: list[Any]) -> Iterator[tuple[list[int], int]]:
+def _merge_row_groups(groups: list[Any], part: range) -> Iterator[tuple[list[int], int]]:
     """Yield consecutive indices and their value count. Small tasks would contend for the GIL."""
     indices, total_count = list[int](), 0
-    for index, group in enumerate(groups):
+    for index, group in enumerate(groups[part.start : part.stop], part.start):
         # An estimate, because group.column() aborts the process if the metadata is corrupt.
         value_count = max(group.num_rows * group.num_columns, group.total_byte_size // 2)
         if indices and total_count + value_count > MAX_WHOLE_GROUP_VALUE_COUNT:

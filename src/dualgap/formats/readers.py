@@ -45,12 +45,14 @@ class SourceProperties(NamedTuple):
     label_ranges: dict[str, tuple[float, float]]
     vector_sizes: dict[str, int]
     absent_columns: tuple[str, ...]
+    part_bounds: tuple[int, ...]
 
 
 def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties:
     source = open_source(path, options)
     with translate_errors(source.request.path):
         row_count = source.estimate_row_count()
+        part_bounds = tuple(source.list_part_bounds())
         label_ranges, vector_sizes = source.find_label_ranges(), source.find_vector_sizes()
     feature_count = options.feature_count or source.feature_count
     return SourceProperties(
@@ -62,6 +64,7 @@ def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties
         label_ranges,
         vector_sizes,
         source.absent_columns,
+        part_bounds,
     )
 
 
@@ -143,13 +146,14 @@ def read_batches(source: Source, thread_count: int) -> Iterator[Batch]:
                             f"{cause} (--max-invalid-rows {limit} is exceeded)", offset
                         )
                     if source.invalid_row_count <= MAX_LOGGED_ROW_COUNT:
-                        logger.warning(
-                            "skipped %s, %s %d: %s", path, unit, position + offset, cause
-                        )
+                        location = source.format_position(position + offset)
+                        logger.warning("skipped %s, %s: %s", path, location, cause)
                 position += result.position_count
                 duplicate_count += sum(batch.duplicate_count for batch in result.batches)
                 yield from (batch for batch in result.batches if batch.rows.row_count)
     except InvalidRowError as error:
+        with translate_errors(path):
+            position += source.count_earlier_positions()
         raise InvalidInputError(f"{path}, {unit} {position + error.row_index}: {error}") from None
     if source.revision and source.revision != read_revision(path):
         raise InvalidInputError(f"{path} was modified while it was read; score it again")

@@ -131,6 +131,7 @@ class Source(ABC):
     feature_count = 0  # As declared by the file or by the hash modulus.
     absent_columns: tuple[str, ...] = ()  # The optional columns that the file lacks.
     keeps_cells = False
+    part: range | None = None  # If set, read_chunks reads only between these two part bounds.
     position_unit = "row"
     first_position = 1
 
@@ -153,6 +154,21 @@ class Source(ABC):
     def find_vector_sizes(self) -> dict[str, int]:
         """Return the size of each unused vector that may have the features of the dataset."""
         return {}
+
+    def list_part_bounds(self) -> Sequence[int]:
+        """Return the start of each part that can be read alone, and then the end.
+
+        The parts depend only on the content, so that any number of workers gives the same blocks.
+        """
+        return ()
+
+    def count_earlier_positions(self) -> int:
+        """Return how far part is after first_position. It may read the file up to there."""
+        return 0
+
+    def format_position(self, position: int) -> str:
+        """Describe a position that counts from first_position at the start of part, quickly."""
+        return f"{self.position_unit} {position + self.count_earlier_positions()}"
 
     @abstractmethod
     def estimate_row_count(self) -> int: ...

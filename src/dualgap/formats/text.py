@@ -2,6 +2,7 @@
 
 import codecs
 import contextlib
+import copy
 import functools
 import io
 import re
@@ -16,10 +17,11 @@ from dualgap.files.locations import Location
 from dualgap.formats.decompression import DECOMPRESSOR_FACTORIES, MultiStreamReader
 from dualgap.formats.source import WHOLE_CHUNK, Batch, Chunk, Source
 from dualgap.runtime.kernels import compile_lazy_kernel
-from dualgap.schema.limits import MAX_LINE_BYTE_COUNT
+from dualgap.schema.limits import MAX_LINE_BYTE_COUNT, MAX_TABLE_ROW_BYTE_COUNT
 
 LINE_FEED, CARRIAGE_RETURN = b"\n\r"
 ESTIMATE_BYTE_COUNT = 2**22
+PART_BYTE_COUNT = 2**27
 MAX_QUOTED_LENGTH = 60
 # Group names are pyarrow's codec names.
 COMPRESSION_SIGNATURE = re.compile(
@@ -95,6 +97,40 @@ def find_last_line_end(text: bytes) -> int:
     return max(end, text.rfind(b"\r", end, -1) + 1)
 
 
+class TextSource(Source):
+    """A part starts after the first line feed from a multiple of PART_BYTE_COUNT on."""
+
+    position_unit = "line"
+
+    def list_part_bounds(self) -> Sequence[int]:
+        if (byte_count := self.request.path.stat().st_size) <= PART_BYTE_COUNT:
+            return ()
+        with open_text(self.request.path) as (stream, file):
+            bounds = {0, byte_count}
+            for start in (
+                range(PART_BYTE_COUNT, byte_count, PART_BYTE_COUNT) if stream is file else ()
+            ):
+                file.seek(start)
+                if (line := file.readline(MAX_TABLE_ROW_BYTE_COUNT)).endswith(b"\n"):
+                    bounds.add(start + len(line))
+        return sorted(bounds)
+
+    def count_earlier_positions(self) -> int:
+        if not (self.part and self.part.start):
+            return 0
+        earlier = copy.copy(self)
+        earlier.part = range(self.part.start)
+        texts = read_text_parts(earlier, ESTIMATE_BYTE_COUNT)
+        line_count = sum(count_line_ends(np.frombuffer(text, np.uint8)) for text in texts)
+        return line_count + 1 - self.first_position
+
+    def format_position(self, position: int) -> str:
+        """Counting the earlier lines for every part would take quadratic time."""
+        if self.part and self.part.start:
+            return f"line {position + 1 - self.first_position} after byte {self.part.start}"
+        return super().format_position(position)
+
+
 def read_text_parts(
     source: Source,
     chunk_byte_count: int,
@@ -104,10 +140,16 @@ def read_text_parts(
     """Yield the content in chunks that end with LF or CR, which is added to the last if absent."""
     with open_text(source.request.path) as (stream, _):
         stream.read(skipped_byte_count)
-        remainder = b""
+        remainder, part = b"", source.part
+        if part and part.start:
+            stream.seek(part.start)
         # Doubling the read size keeps the time linear in the length of a long line.
         while content := stream.read(
-            min(max(chunk_byte_count, len(remainder)), MAX_LINE_BYTE_COUNT + 1 - len(remainder))
+            min(
+                max(chunk_byte_count, len(remainder)),
+                MAX_LINE_BYTE_COUNT + 1 - len(remainder),
+                part.stop - stream.tell() if part else MAX_LINE_BYTE_COUNT,
+            )
         ):
             text = remainder + content
             end = find_end(text)

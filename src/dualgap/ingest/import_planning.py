@@ -61,6 +61,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
     """What is known of a file or matrix before parsing. feature_count is 0 unless declared.
 
     revision is the ETag or version that an object had before it was hashed.
+    part_bounds are the result of Source.list_part_bounds.
     """
 
     name: str
@@ -71,6 +72,11 @@ class SourceDescription(msgspec.Struct, frozen=True):
     revision: str = ""
     column_choice: ColumnChoice | None = None
     absent_columns: tuple[str, ...] = ()
+    part_bounds: tuple[int, ...] = ()
+
+    @property
+    def part_count(self) -> int:
+        return max(1, len(self.part_bounds) - 1)
 
 
 class PartitionPlan(msgspec.Struct, frozen=True):

@@ -8,7 +8,6 @@ import os
 import socket
 import struct
 from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing
 from typing import NamedTuple
 
 import msgspec
@@ -19,9 +18,9 @@ from dualgap.files.listing import FileState
 from dualgap.files.locations import parse_location
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.ingest.importer import Segment
-from dualgap.protocol.records import Partition
 from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.schema.specification import ReadOptions
+from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.frames import REQUEST, allocate_buffer
 from dualgap.transport.messages import decode_response
@@ -49,10 +48,11 @@ class DescribeFiles(Request[tuple[SourceFile, SourceDescription | None]], frozen
 
 
 class SampleFile(Request[SampleCounts], frozen=True, tag=True):
-    """Count the features and numbers of the file's first row_count rows."""
+    """Count the features and numbers of the first row_count rows from the part bound start."""
 
     file: SourceFile
     options: ReadOptions
+    start: int
     row_count: int
 
 
@@ -63,18 +63,22 @@ class ParseResult(NamedTuple):
     stated_feature_count: int
     unterminated_length: int
 
-    def complete_partition(self, partition: Partition) -> Partition:
-        return replace(partition, **self._asdict())
-
 
 class ParseFile(Request[Segment | ParseResult], frozen=True, tag=True):
-    """The replies are the segments, and then the result."""
+    """The replies are the segments of one part, and then the result.
+
+    dictionary is the content of the plan's. The pool omits it if the parser's last file had it.
+    """
 
     file: SourceFile
     options: ReadOptions
     plan: PartitionPlan
     dictionary: bytes
     thread_count: int
+    part_index: int
+
+
+ParseReplies = AsyncGenerator[Segment | ParseResult, None]
 
 
 class ParserPool:
@@ -84,35 +88,30 @@ class ParserPool:
         self._fork_parser = fork_parser
         self.process_count = process_count
         self._semaphore = asyncio.Semaphore(process_count)
-        self._idle_parsers: list[socket.socket] = []
+        self._idle_parsers: list[tuple[socket.socket, Digest]] = []  # With their dictionaries.
 
     async def collect_replies(self, request: Request[Reply]) -> list[Reply]:
-        return [reply async for reply in self._stream_replies(request)]
-
-    async def parse_file(
-        self, request: ParseFile, report_result: Callable[[ParseResult], None]
-    ) -> AsyncGenerator[Segment, None]:
-        async with aclosing(self._stream_replies(request)) as replies:
-            async for reply in replies:
-                if isinstance(reply, Segment):
-                    yield reply
-                else:
-                    report_result(reply)
+        return [reply async for reply in self.stream_replies(request)]
 
     def close(self) -> None:
         """End the idle parsers. The pool remains usable."""
         while self._idle_parsers:
-            self._idle_parsers.pop().close()
+            self._idle_parsers.pop()[0].close()
 
-    async def _stream_replies(self, request: Request[Reply]) -> AsyncGenerator[Reply, None]:
+    async def stream_replies(self, request: Request[Reply]) -> AsyncGenerator[Reply, None]:
         try:
             directory = os.getcwdb()
         except FileNotFoundError:  # It was deleted, and absolute paths do not need it.
             directory = os.fsencode(f"/proc/{os.getpid()}/cwd")
-        body = msgspec.msgpack.encode((directory, request))
         async with self._semaphore:
-            parser = self._idle_parsers.pop() if self._idle_parsers else self._fork_parser()
+            idle = self._idle_parsers
+            parser, dictionary = idle.pop() if idle else (self._fork_parser(), "")
             try:
+                sent: object = request
+                if isinstance(sent, ParseFile):
+                    is_known, dictionary = dictionary == sent.plan.dictionary, sent.plan.dictionary
+                    sent = replace(sent, dictionary=b"") if is_known else sent
+                body = msgspec.msgpack.encode((directory, sent))
                 message = HEADER.pack(REQUEST, len(body)) + body
                 await asyncio.get_running_loop().sock_sendall(parser, message)
                 while True:
@@ -127,7 +126,7 @@ class ParserPool:
                         f"a parser process exited during {_format_request(request)}"
                     ) from error
                 raise
-            self._idle_parsers.append(parser)
+            self._idle_parsers.append((parser, dictionary))
 
 
 def _format_request(request: Request[Reply]) -> str:

@@ -1,6 +1,5 @@
 """Serves the requests of parser_pool.py in a parser process."""
 
-import functools
 import os
 import socket
 from collections.abc import Iterator
@@ -30,23 +29,36 @@ from dualgap.transport.messages import encode_error
 
 # The caller's working directory, and its request.
 _DECODER = msgspec.msgpack.Decoder(tuple[bytes, ListFiles | DescribeFiles | SampleFile | ParseFile])
-_decode_dictionary = functools.lru_cache(maxsize=1)(decode_dictionary)
+OUTPUT_BUFFER_BYTES = 2**20
+_last_dictionary = EMPTY_DICTIONARY
 
 
 def serve_requests(connection: socket.socket) -> None:
-    """Return when the caller closes connection. Each reply is sent while the next is computed."""
+    """Return when the caller closes connection.
+
+    Small replies are sent together at the end, and a large one while the next is computed.
+    """
 
     def send_frame(kind: int, body: bytes) -> None:
-        connection.sendall(HEADER.pack(kind, len(body)))
-        connection.sendall(body)
+        output.write(HEADER.pack(kind, len(body)))
+        output.write(body)
 
-    with connection.makefile("rb") as stream, ThreadPoolExecutor(1) as sender:
+    with (
+        connection.makefile("rb") as stream,
+        connection.makefile("wb", OUTPUT_BUFFER_BYTES) as output,
+        ThreadPoolExecutor(1) as sender,
+    ):
         while header := stream.read(HEADER.size):
-            previous_send = None
-            for frame in _encode_replies(stream.read(HEADER.unpack(header)[1])):
-                if previous_send:
-                    previous_send.result()
-                previous_send = sender.submit(send_frame, *frame)
+            large_send = None
+            for kind, body in _encode_replies(stream.read(HEADER.unpack(header)[1])):
+                large_send = large_send.result() if large_send else None
+                if len(body) > OUTPUT_BUFFER_BYTES:
+                    large_send = sender.submit(send_frame, kind, body)
+                else:
+                    send_frame(kind, body)
+            if large_send:
+                large_send.result()
+            output.flush()
 
 
 def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
@@ -63,6 +75,7 @@ def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
 def _compute_replies(
     request: ListFiles | DescribeFiles | SampleFile | ParseFile,
 ) -> Iterator[object]:
+    global _last_dictionary
     match request:
         case ListFiles(paths):
             locations = [parse_location(os.fsdecode(name)) for name in paths]
@@ -82,11 +95,14 @@ def _compute_replies(
                     require_unmoved(path, expected[name])
                 elif inspect_file(path, file.name) != file:
                     raise InvalidInputError(f"{path} was modified during the import")
-        case SampleFile(file, options, row_count):
-            yield sample_file(parse_location(file.name), options, row_count)
-        case ParseFile(file, options, plan, content, thread_count):
-            path, dictionary = parse_location(file.name), _decode_dictionary(content)
-            yield from encode_file(path, file, options, plan, dictionary, thread_count)
+        case SampleFile(file, options, start, row_count):
+            yield sample_file(parse_location(file.name), options, start, row_count)
+        case ParseFile(file, options, plan, content, thread_count, part_index):
+            path = parse_location(file.name)
+            _last_dictionary = decode_dictionary(content) if content else _last_dictionary
+            yield from encode_file(
+                path, file, options, plan, _last_dictionary, thread_count, part_index
+            )
 
 
 def load_kernels() -> None:

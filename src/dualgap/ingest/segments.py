@@ -8,24 +8,22 @@ from itertools import accumulate, pairwise
 
 import numpy as np
 
-from dualgap.errors import InvalidInputError
 from dualgap.formats.readers import MAX_THREAD_COUNT
 from dualgap.ingest.import_planning import PartitionPlan
-from dualgap.ingest.importer import Segment, Segments
+from dualgap.ingest.importer import Segment, Segments, join_summaries, limit_interval_count
 from dualgap.protocol.records import BlockReference
 from dualgap.rows.blocks import split_into_blocks
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.packed.encoder import EncodedBlock, encode_blocks
-from dualgap.rows.packed.layout import MAX_ATTRIBUTE_VALUE_COUNT
 from dualgap.rows.row_identity import (
-    RowIdentity,
     RowSketch,
+    encode_sketch,
     merge_digests,
     merge_sketches,
     sketch_rows,
 )
 from dualgap.rows.sparse_rows import Rows, slice_rows, take_rows
-from dualgap.rows.summary import RowSummary, merge_summaries, summarize_rows
+from dualgap.rows.summary import RowSummary, summarize_rows
 from dualgap.runtime.parallel import run_in_order
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import compute_digest
@@ -51,18 +49,16 @@ def encode_segments(
 ) -> Segments:
     """A segment exceeds MAX_SEGMENT_BYTES only if it is one run, which has a block's size limit."""
     assert dictionary.digest == plan.dictionary
-    rows_per_block, specification = plan.rows_per_block, plan.source.specification
+    rows_per_block = plan.rows_per_block
     runs = split_into_blocks(batches, rows_per_block * max(1, RUN_ROW_COUNT // rows_per_block))
     tasks = (partial(_encode_run, rows, plan, dictionary) for rows in runs)
     members: list[_EncodedRun] = []
     digests: list[int] = []
-    byte_count, sketch, intervals = 0, None, set[int]()
+    byte_count, sketch = 0, None
     for run in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
-        intervals.update(run.interval_summaries)
-        _limit_interval_count(len(intervals), plan)
         run_byte_count = sum(len(content) for content, _, _ in run.blocks)
         if sketch and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
-            yield _pack_segment(members, digests, sketch.create_identity(specification))
+            yield _pack_segment(members, digests, sketch)
             members, digests, byte_count = [], [], 0
         members.append(run)
         byte_count += run_byte_count
@@ -70,7 +66,7 @@ def encode_segments(
         digests += map(partial(merge_digests, sketch.digest if sketch else 0), run.digests, stops)
         sketch = merge_sketches(sketch, run.sketch) if sketch else run.sketch
     if sketch:
-        yield _pack_segment(members, digests, sketch.create_identity(specification))
+        yield _pack_segment(members, digests, sketch)
 
 
 def _encode_run(rows: Rows, plan: PartitionPlan, dictionary: Dictionary) -> _EncodedRun:
@@ -90,7 +86,7 @@ def _summarize_intervals(
     if rows.times is None:
         return {}
     intervals, counts = np.unique(rows.times, return_counts=True)
-    _limit_interval_count(len(intervals), plan)
+    limit_interval_count(len(intervals), plan)
     if len(intervals) == 1:
         return {int(intervals[0]): summary}
     rows = take_rows(rows, np.argsort(rows.times, kind="stable"))
@@ -98,15 +94,7 @@ def _summarize_intervals(
     return dict(zip(intervals.tolist(), map(summarize_rows, parts), strict=True))
 
 
-def _limit_interval_count(count: int, plan: PartitionPlan) -> None:
-    if count > MAX_ATTRIBUTE_VALUE_COUNT:
-        raise InvalidInputError(
-            f"{plan.source.name}: the times of its rows are in over {MAX_ATTRIBUTE_VALUE_COUNT:,} "
-            "intervals; use a coarser --time-resolution, or split the file"
-        )
-
-
-def _pack_segment(runs: list[_EncodedRun], digests: list[int], identity: RowIdentity) -> Segment:
+def _pack_segment(runs: list[_EncodedRun], digests: list[int], sketch: RowSketch) -> Segment:
     blocks = [block for run in runs for block in run.blocks]
     segment = b"".join(content for content, _, _ in blocks)
     digest = compute_digest(segment)
@@ -116,10 +104,12 @@ def _pack_segment(runs: list[_EncodedRun], digests: list[int], identity: RowIden
         location = BlobRange(digest, offset, len(content), compute_digest(content))
         references.append(BlockReference(location, row_count, nonzero_count))
         offset += len(content)
-    summary = merge_summaries(run.summary for run in runs)
+    summary = join_summaries([run.summary for run in runs])
     groups = defaultdict(list)
     for run in runs:
         for interval, interval_summary in run.interval_summaries.items():
             groups[interval].append(interval_summary)
-    intervals = {interval: merge_summaries(group) for interval, group in groups.items()}
-    return Segment(memoryview(segment), tuple(references), summary, digests, identity, intervals)
+    intervals = {interval: join_summaries(group) for interval, group in groups.items()}
+    return Segment(
+        tuple(references), summary, intervals, digests, encode_sketch(sketch), memoryview(segment)
+    )

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import sys
 from collections.abc import Iterator
 from functools import partial
 
@@ -102,9 +103,16 @@ def describe_file(
             properties.label_ranges,
             properties.vector_sizes,
         )
-    absent_columns = properties.absent_columns
     return SourceDescription(
-        name, digest, specification, row_count, feature_count, revision, choice, absent_columns
+        name,
+        digest,
+        specification,
+        row_count,
+        feature_count,
+        revision,
+        choice,
+        properties.absent_columns,
+        properties.part_bounds,
     )
 
 
@@ -119,12 +127,13 @@ def _list_default_fields(
         yield "vector_column"
 
 
-def sample_file(path: Location, options: ReadOptions, row_count: int) -> SampleCounts:
-    """Count the first rows. Only encode_file reports invalid ones, so that they appear once."""
+def sample_file(path: Location, options: ReadOptions, start: int, row_count: int) -> SampleCounts:
+    """Only encode_file reports invalid rows, so that they appear once."""
     logging.disable(logging.WARNING)
     try:
-        batches = read_source(open_source(path, options), 1)
-        rows = next(split_into_blocks(batches, row_count), EMPTY_ROWS)
+        source = open_source(path, options)
+        source.part = range(start, sys.maxsize) if start else None
+        rows = next(split_into_blocks(read_source(source, 1), row_count), EMPTY_ROWS)
     except InvalidInputError:
         rows = EMPTY_ROWS
     finally:
@@ -139,6 +148,7 @@ def encode_file(
     plan: PartitionPlan,
     dictionary: Dictionary,
     thread_count: int,
+    part_index: int = 0,
 ) -> Iterator[Segment | ParseResult]:
     """Raises at the end if the file has changed since inspect_file, and so since it was hashed."""
     max_invalid_rows = max(options.max_invalid_rows, plan.max_invalid_rows)
@@ -148,6 +158,8 @@ def encode_file(
             source.specification, plan.source.specification, str(path), "the import"
         )
     source.specification = plan.earlier_specification or source.specification
+    if plan.source.part_count > 1:
+        source.part = range(*plan.source.part_bounds[part_index : part_index + 2])
     yield from encode_segments(read_source(source, thread_count), plan, dictionary, thread_count)
     path = parse_location(format_location(path))
     if inspect_file(path, file.name) != file or plan.source.revision != read_revision(path):

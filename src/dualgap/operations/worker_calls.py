@@ -1,4 +1,4 @@
-"""Runs the operations of operations/worker_operations.py on workers."""
+"""Runs the requests of worker_operations.py and import_requests.py on workers."""
 
 import asyncio
 import secrets
@@ -7,7 +7,6 @@ from collections.abc import Sequence
 
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.membership.heartbeats import NodeIdentity
-from dualgap.operations.worker_operations import POLL_SECONDS
 from dualgap.protocol.api import NodeStatus
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.runtime.retries import is_retryable, retry_unavailable
@@ -16,6 +15,9 @@ from dualgap.storage.digests import compute_digest
 from dualgap.transport.calls import Network, Reply, Request
 
 Worker = NodeStatus | NodeIdentity
+# An operation can take minutes. A worker replies None after this time while it is running, and the
+# client repeats the same request, so that a failed worker is told apart from a busy one.
+POLL_SECONDS = 2.0
 CALL_TIMEOUT = POLL_SECONDS + 3.0
 MIN_HEDGE_DELAY = 1.0
 HEDGE_CHECK_INTERVAL = 0.1

@@ -71,7 +71,8 @@ def _update_minima(indices: NDArray[np.int32], minima: NDArray[np.uint64]) -> No
 
 
 def _encode_registers(registers: NDArray[np.uint8]) -> bytes:
-    compressor = zlib.compressobj(strategy=zlib.Z_HUFFMAN_ONLY)
+    # The default buffers take longer to initialize than the registers take to compress.
+    compressor = zlib.compressobj(wbits=10, memLevel=5, strategy=zlib.Z_HUFFMAN_ONLY)
     return compressor.compress(registers.data) + compressor.flush()
 
 

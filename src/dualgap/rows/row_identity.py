@@ -91,6 +91,18 @@ class RowSketch:
         )
 
 
+def encode_sketch(sketch: RowSketch) -> bytes:
+    fields = list(vars(sketch).values())
+    arrays = [(array.shape, _encode_hashes(array)) for array in fields[4:]]
+    return msgspec.msgpack.encode((fields[:4], arrays))
+
+
+def decode_sketch(content: bytes) -> RowSketch:
+    numbers, arrays = msgspec.msgpack.decode(content)
+    numbers += (np.frombuffer(item, np.uint64).reshape(shape) for shape, item in arrays)
+    return RowSketch(*numbers)
+
+
 @delay_forks_during_first_call
 def _import_kernels() -> ModuleType:
     from dualgap.rows import identity_kernels  # It imports Numba.

@@ -5,11 +5,10 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import chain
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from dualgap.rows.feature_sketch import (
     UNKNOWN_SKETCH,
@@ -24,9 +23,7 @@ from dualgap.rows.offset_statistics import (
     merge_residuals,
     summarize_residuals,
 )
-
-if TYPE_CHECKING:  # Messages contain summaries, and importing them must not import Numba.
-    from dualgap.rows.sparse_rows import Rows
+from dualgap.rows.sparse_rows import Rows, take_rows
 
 MAX_LABEL_COUNT = 3
 MAX_LISTED_COLUMN_COUNT, MAX_LARGE_COLUMN_COUNT = 256, 512
@@ -125,7 +122,7 @@ def estimate_column_count(summaries: Sequence[RowSummary]) -> int:
     return round(min(estimate_distinct_count(sketch), feature_count, nonzero_count))
 
 
-def summarize_rows(rows: "Rows") -> RowSummary:
+def summarize_rows(rows: Rows) -> RowSummary:
     if rows.row_count == 0:
         return merge_summaries([])
     label_weights: list[tuple[float, float]] = []
@@ -236,16 +233,12 @@ def _select_large_columns(
     return tuple(column for column in maxima.items() if column[1] > limit), limit
 
 
-def _sample_dense_columns(rows: "Rows") -> tuple[DenseColumn, ...]:
+def _sample_dense_columns(rows: Rows) -> tuple[DenseColumn, ...]:
     sample_count = min(rows.row_count, _SAMPLE_ROW_COUNT)
     sample = np.arange(1, 2 * sample_count, 2) * rows.row_count // (2 * sample_count)
-
-    def select_entries(entries: NDArray[Any], offsets: NDArray[np.int64]) -> NDArray[Any]:
-        return np.concatenate([entries[offsets[row] : offsets[row + 1]] for row in sample])
-
-    binary = select_entries(rows.binary_indices, rows.binary_offsets)
-    indices = np.append(select_entries(rows.valued_indices, rows.valued_offsets), binary)
-    values = np.append(select_entries(rows.values, rows.valued_offsets), np.ones(len(binary)))
+    part = take_rows(rows, sample)
+    indices = np.concatenate([part.valued_indices, part.binary_indices])
+    values = np.concatenate([part.values, np.ones(len(part.binary_indices))])
     features, ranks, counts = np.unique(indices, return_inverse=True, return_counts=True)
     means = np.bincount(ranks, values) / counts
     deviations = np.sqrt(np.bincount(ranks, (values - means[ranks]) ** 2) / counts)

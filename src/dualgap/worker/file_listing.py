@@ -11,7 +11,7 @@ from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.files.listing import list_files, require_unmoved, select_distinct_files
 from dualgap.files.locations import Location, RemotePath, parse_location
 from dualgap.ingest.source_files import inspect_file
-from dualgap.operations.worker_operations import FileListing, ListedFile
+from dualgap.operations.import_requests import FileListing, ListedFile
 
 
 def locate_path(root: Any, name: str) -> Location:

@@ -3,7 +3,8 @@
 import math
 import os
 from collections.abc import Iterator
-from contextlib import aclosing, contextmanager
+from contextlib import contextmanager
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -15,14 +16,15 @@ from dualgap.errors import (
     UnavailableError,
 )
 from dualgap.files.locations import Location, format_location, parse_location
+from dualgap.ingest.file_parts import FilePart, write_file, write_replies
 from dualgap.ingest.import_planning import SourceDescription, SourceFile
-from dualgap.ingest.importer import write_partition
-from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParseResult, ParserPool, SampleFile
+from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParserPool, SampleFile
 from dualgap.node.context import NodeContext
-from dualgap.operations.worker_operations import (
+from dualgap.operations.import_requests import (
     DescribeWorkerFile,
     FileListing,
     ImportWorkerFile,
+    ImportWorkerPart,
     ListWorkerFiles,
     SampleWorkerFile,
 )
@@ -70,26 +72,30 @@ class ImportDirectory:
         return replace(description, name=request.file.name)
 
     async def sample_file(self, request: SampleWorkerFile) -> SampleCounts:
-        sampling = SampleFile(self._locate_file(request.file), request.options, request.row_count)
+        file = self._locate_file(request.file)
+        sampling = SampleFile(file, request.options, request.start, request.row_count)
         with self._use_pool() as pool:
             (counts,) = await pool.collect_replies(sampling)
         return counts
 
     async def import_file(self, request: ImportWorkerFile) -> Partition:
-        plan, results = request.plan, list[ParseResult]()
-        file, thread_count = self._locate_file(request.file), self._context.thread_count
+        return await write_file(self._blobs, request.plan, partial(self._write_part, request))
+
+    async def import_part(self, request: ImportWorkerPart) -> FilePart:
+        return await self._write_part(request, request.part_index)
+
+    async def _write_part(
+        self, request: ImportWorkerFile | ImportWorkerPart, part_index: int
+    ) -> FilePart:
+        plan, file = request.plan, self._locate_file(request.file)
         with self._use_pool() as pool:
             try:
                 found = await self._reader.read_dictionaries([plan.dictionary], READ_TIMEOUT)
             except MissingBlobError as error:
-                raise ExpiredWriteSequenceError(
-                    f"the import's dictionary is lost: {error}"
-                ) from None
-            content = found[plan.dictionary].content
-            parsing = ParseFile(file, request.options, plan, content, thread_count)
-            async with aclosing(pool.parse_file(parsing, results.append)) as segments:
-                partition = await write_partition(self._blobs, lambda: anext(segments, None), plan)
-        return results[0].complete_partition(partition)
+                raise ExpiredWriteSequenceError(f"the dictionary is lost: {error}") from None
+            content, thread_count = found[plan.dictionary].content, self._context.thread_count
+            parsing = ParseFile(file, request.options, plan, content, thread_count, part_index)
+            return await write_replies(self._blobs, plan, pool.stream_replies(parsing))
 
     @contextmanager
     def _use_pool(self) -> Iterator[ParserPool]:

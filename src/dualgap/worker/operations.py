@@ -16,17 +16,19 @@ from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
 from dualgap.operations.audit_tasks import AuditTasks
 from dualgap.operations.block_groups import RETRY_TIMEOUT, batch_blocks, read_packed_blocks
-from dualgap.operations.worker_calls import run_operation
+from dualgap.operations.import_requests import (
+    DescribeWorkerFile,
+    ImportWorkerFile,
+    ImportWorkerPart,
+    ListWorkerFiles,
+    SampleWorkerFile,
+)
+from dualgap.operations.worker_calls import POLL_SECONDS, run_operation
 from dualgap.operations.worker_operations import (
-    POLL_SECONDS,
     AuditShard,
     AuditSplit,
     BlockMetrics,
-    DescribeWorkerFile,
     EvaluateVersion,
-    ImportWorkerFile,
-    ListWorkerFiles,
-    SampleWorkerFile,
     SplitResult,
     SumLosses,
 )
@@ -71,6 +73,7 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
         DescribeWorkerFile: files.describe_file,
         SampleWorkerFile: files.sample_file,
         ImportWorkerFile: files.import_file,
+        ImportWorkerPart: files.import_part,
         EvaluateVersion: partial(_evaluate_version, models, block_cache, context.thread_count),
         SumLosses: audits.sum_losses,
         AuditShard: partial(_audit_shard, context.network, audits),

@@ -26,7 +26,7 @@ def read_dictionary(client, partition):
 def test_import_samples_several_files(
     shared_client, shared_import_directory, unique_name, on_workers
 ):
-    paths = [write_hour(shared_import_directory / unique_name, hour, 9000) for hour in range(4)]
+    paths = [write_hour(shared_import_directory / unique_name, hour, 600) for hour in range(4)]
     added = shared_client.import_files(unique_name, paths, on_workers=on_workers).added
     assert len({partition.dictionary for partition in added}) == 1
     dictionary = read_dictionary(shared_client, added[0])

@@ -73,7 +73,7 @@ def use_other_logarithms(monkeypatch):
         for reply in parser_service._compute_replies(request):
             yield reply
 
-    monkeypatch.setattr(ParserPool, "_stream_replies", parse_in_this_process)
+    monkeypatch.setattr(ParserPool, "stream_replies", parse_in_this_process)
     other_numpy = SimpleNamespace(**vars(np))
     other_numpy.log1p = lambda numbers: np.nextafter(np.log1p(numbers), 0)
     monkeypatch.setattr(hashing, "np", other_numpy)

@@ -12,7 +12,7 @@ from dualgap import ReadOptions, create_job_options
 from dualgap.client.datasets import import_lease, local_sources
 from dualgap.client.session.connection import Connection
 from dualgap.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
-from dualgap.ingest import importer, segments
+from dualgap.ingest import file_parts, segments
 from dualgap.ingest.import_planning import SourceDescription, plan_partitions
 from dualgap.protocol import api
 from dualgap.schema.specification import FeatureSpecification
@@ -51,7 +51,7 @@ def test_known_files_are_skipped_without_parsing(shared_client, tmp_path, unique
     shutil.copy(first, tmp_path / "identical")
     assert len(shared_client.import_files(unique_name, [tmp_path, first]).added) == 2
     second.rename(tmp_path / "renamed")
-    monkeypatch.setattr(local_sources, "write_partition", None)
+    monkeypatch.setattr(local_sources, "write_file", None)
     result = shared_client.import_files(unique_name, tmp_path, ReadOptions(index_base=0))
     assert (len(result.added), len(result.skipped)) == (0, 2)
     with pytest.raises(ConflictError, match="negative_sampling_rate"):
@@ -88,9 +88,9 @@ def test_file_modified_during_import_is_refused(shared_client, tmp_path, unique_
 
     async def append_and_write(*arguments):
         path.write_text(path.read_text() + "1 3:1\n")
-        return await importer.write_partition(*arguments)
+        return await file_parts.write_file(*arguments)
 
-    monkeypatch.setattr(local_sources, "write_partition", append_and_write)
+    monkeypatch.setattr(local_sources, "write_file", append_and_write)
     with pytest.raises(InvalidInputError, match="modified"):
         shared_client.import_files(unique_name, path)
     assert unique_name not in shared_client.list_datasets()
@@ -124,11 +124,11 @@ def test_expired_lease_repeats_writes(shared_client, tmp_path, unique_name, monk
         write_count += 1
         if write_count == 1:
             await asyncio.Event().wait()
-        return await importer.write_partition(*arguments)
+        return await file_parts.write_file(*arguments)
 
     monkeypatch.setattr(import_lease, "RENEWAL_SECONDS", 0.01)
     monkeypatch.setattr(Connection, "send_read", expire_first_lease)
-    monkeypatch.setattr(local_sources, "write_partition", stall_first_write)
+    monkeypatch.setattr(local_sources, "write_file", stall_first_write)
     shared_client.import_files(unique_name, write_partitions(tmp_path, 1))
     assert write_count == 2 and count_rows(shared_client, unique_name) == [200]
 

@@ -5,13 +5,13 @@ can reproduce a lost dictionary.
 """
 
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
 
-from dualgap.client.datasets.sources import Source
+from dualgap.client.datasets.sources import SampleCounter, Source
 from dualgap.errors import MissingBlobError
+from dualgap.ingest.import_planning import SourceDescription
 from dualgap.ingest.importer import retry_put
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.rows.packed.dictionary import (
@@ -31,17 +31,10 @@ from dualgap.storage.stored_blocks import BlockReader, decode_stored_blocks
 MAX_REUSED_FRACTION = 1 / 8
 SAMPLE_FRACTION = 1 / 16
 MIN_SAMPLE_ROW_COUNT = 1024
-# A sample has equal parts from the starts of this many files, unless the parts would be shorter
-# than MIN_SAMPLE_ROW_COUNT. It has more parts if the files are short.
-SAMPLE_FILE_COUNT, MAX_SAMPLE_FILE_COUNT = 16, 256
+# A sample has equal pieces from the starts of files or of their parts. It has more if those are
+# shorter. A reader parses at least a chunk, and reads each piece in one thread.
+PIECE_ROW_COUNT, MAX_PIECE_ROW_COUNT, MAX_PIECE_COUNT = 2**15, 2**16, 256
 READ_TIMEOUT = 30.0
-
-
-class Sampler(NamedTuple):
-    """The estimated size of a source, and its count_sample."""
-
-    row_count: int
-    count_sample: Callable[[int], Awaitable[SampleCounts]]
 
 
 class ImportDictionaries:
@@ -69,8 +62,8 @@ class ImportDictionaries:
     ) -> Dictionary:
         """Return the dictionary for sources, which follow stored."""
         stored = [part for part in stored if part.summary.row_count]
-        samplers = [Sampler(x.description.estimated_row_count, x.count_sample) for x in sources]
-        new_count = sum(item.row_count for item in samplers)
+        samplers = [(source.description, source.count_sample) for source in sources]
+        new_count = sum(source.description.estimated_row_count for source in sources)
         total_count = new_count + sum(part.summary.row_count for part in stored)
         digest = stored[-1].dictionary if stored else ""
         used_count = sum(part.summary.row_count for part in stored if part.dictionary == digest)
@@ -97,15 +90,23 @@ def compute_sample_size(row_count: int) -> int:
     return min(MAX_SAMPLE_ROW_COUNT, max(MIN_SAMPLE_ROW_COUNT, int(SAMPLE_FRACTION * row_count)))
 
 
-async def sample_sources(samplers: Sequence[Sampler], row_count: int) -> list[SampleCounts]:
-    if not (samplers := [item for item in samplers if item.row_count]):
+async def sample_sources(
+    samplers: Sequence[tuple[SourceDescription, SampleCounter]], row_count: int
+) -> list[SampleCounts]:
+    parts = [
+        partial(count_rows, start)
+        for source, count_rows in samplers
+        for start in source.part_bounds[:-1] or (0,)
+        if source.estimated_row_count
+    ]
+    if not parts:
         return []
-    mean_row_count = sum(item.row_count for item in samplers) / len(samplers)
-    count = min(SAMPLE_FILE_COUNT, row_count // MIN_SAMPLE_ROW_COUNT)
-    count = max(count, math.ceil(row_count / mean_row_count))
-    count = min(count, len(samplers), MAX_SAMPLE_FILE_COUNT)
-    selected = (samplers[(2 * index + 1) * len(samplers) // (2 * count)] for index in range(count))
-    return await gather_results(item.count_sample(row_count // count) for item in selected)
+    mean_row_count = sum(source.estimated_row_count for source, _ in samplers) / len(parts)
+    count = math.ceil(row_count / min(mean_row_count, PIECE_ROW_COUNT))
+    count = min(count, len(parts), MAX_PIECE_COUNT)
+    selected = (parts[(2 * index + 1) * len(parts) // (2 * count)] for index in range(count))
+    piece_row_count = min(row_count // count, MAX_PIECE_ROW_COUNT)
+    return await gather_results(count_rows(piece_row_count) for count_rows in selected)
 
 
 async def _sample_last_blocks(
@@ -113,7 +114,7 @@ async def _sample_last_blocks(
 ) -> SampleCounts:
     """Read about row_count rows, or fewer if they have many nonzeros."""
     locations, nonzero_count = [], 64 * row_count
-    for partition in reversed(partitions[-MAX_SAMPLE_FILE_COUNT:]):
+    for partition in reversed(partitions[-MAX_PIECE_COUNT:]):
         if min(row_count, nonzero_count) > 0:
             block_list = await blobs.get_record(partition.block_list, BlockList, READ_TIMEOUT)
             for block in reversed(block_list.blocks):

@@ -3,22 +3,23 @@
 import asyncio
 import math
 import os
-from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
-from contextlib import aclosing
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
 from msgspec.structs import replace
 
-from dualgap.client.datasets.dictionaries import Sampler, compute_sample_size, sample_sources
+from dualgap.client.datasets.dictionaries import compute_sample_size, sample_sources
 from dualgap.client.datasets.sources import Source
 from dualgap.cluster.fork_server import fork_server
 from dualgap.files.locations import AnyLocation, format_location, parse_location
+from dualgap.ingest.file_parts import FilePart, write_file, write_replies
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
-from dualgap.ingest.importer import Segment, write_partition
+from dualgap.ingest.importer import Segment
 from dualgap.ingest.parser_pool import (
     DescribeFiles,
     ListFiles,
     ParseFile,
+    ParseReplies,
     ParseResult,
     ParserPool,
     SampleFile,
@@ -35,6 +36,8 @@ from dualgap.storage.blob_client import BlobClient
 OPEN_FILES_PER_PARSER = 3
 DESCRIBE_REQUESTS_PER_PARSER = 4
 MAX_PREFETCHED_FILE_BYTES = 2**29
+# The indices of a file and of its part, rows_per_block and the dictionary.
+_PartKey = tuple[int, int, int, str]
 
 
 class LocalFiles:
@@ -47,13 +50,12 @@ class LocalFiles:
         self._described: dict[bytes, tuple[SourceFile, SourceDescription]] = {}
         self._pool = ParserPool(count_cores(), fork_server.fork_parser)
         self._files: list[SourceFile] = []
-        self._results: dict[int, ParseResult] = {}
-        self._samples: dict[tuple[SourceFile, int], SampleCounts] = {}
+        self._samples: dict[tuple[SourceFile, int, int], SampleCounts] = {}
         self._bytes_per_core = 1.0
         self._file_semaphore = asyncio.Semaphore(OPEN_FILES_PER_PARSER * self._pool.process_count)
         self._prefetch_semaphore = asyncio.Semaphore(2 * self._pool.process_count)
         self._prefetch_loops: list[asyncio.Task[None]] = []
-        self._prefetches: dict[tuple[object, ...], asyncio.Task[list[Segment]]] = {}
+        self._prefetches: dict[_PartKey, asyncio.Task[list[Segment | ParseResult]]] = {}
 
     async def describe_files(
         self,
@@ -107,33 +109,35 @@ class LocalFiles:
         A file is parsed again if its actual plan has another rows_per_block or dictionary.
         """
         samplers = [
-            Sampler(plan.source.estimated_row_count, partial(self._count_sample, index))
+            (plan.source, partial(self._count_sample, index))
             for index, plan in expected_plans.items()
         ]
-        row_count = compute_sample_size(sum(item.row_count for item in samplers))
+        row_count = compute_sample_size(sum(item.estimated_row_count for item, _ in samplers))
         dictionary = await run_blocking(
             select_dictionary, await sample_sources(samplers, row_count)
         )
 
-        def select_files() -> Iterator[tuple[int, PartitionPlan]]:
+        def select_parts() -> Iterator[_PartKey]:
             byte_count = 0
             for index, plan in expected_plans.items():
-                byte_count += self._files[index].byte_count
-                if byte_count <= MAX_PREFETCHED_FILE_BYTES:
-                    yield index, replace(plan, dictionary=dictionary.digest)
+                for part_index in range(plan.source.part_count):
+                    byte_count += self._files[index].byte_count // plan.source.part_count
+                    if byte_count <= MAX_PREFETCHED_FILE_BYTES:
+                        yield index, part_index, plan.rows_per_block, dictionary.digest
 
-        async def collect_segments(index: int, plan: PartitionPlan) -> list[Segment]:
-            return [segment async for segment in self._parse_file(index, plan, dictionary)]
+        async def collect_replies(index: int, part_index: int) -> list[Segment | ParseResult]:
+            plan = replace(expected_plans[index], dictionary=dictionary.digest)
+            request = self._create_request(index, plan, dictionary, part_index)
+            return await self._pool.collect_replies(request)
 
-        async def prefetch_files(plans: Iterator[tuple[int, PartitionPlan]]) -> None:
-            for index, plan in plans:
-                task = start_shared_task(collect_segments(index, plan))
-                self._prefetches[index, plan.rows_per_block, plan.dictionary] = task
+        async def prefetch_parts(keys: Iterator[_PartKey]) -> None:
+            for key in keys:
+                self._prefetches[key] = task = start_shared_task(collect_replies(*key[:2]))
                 await asyncio.wait([task])
 
-        shared_plans = select_files()
+        shared_keys = select_parts()
         self._prefetch_loops = [
-            asyncio.create_task(prefetch_files(shared_plans))
+            asyncio.create_task(prefetch_parts(shared_keys))
             for _ in range(self._pool.process_count)
         ]
 
@@ -156,46 +160,45 @@ class LocalFiles:
         await asyncio.gather(*tasks, return_exceptions=True)
         self._pool.close()
 
-    async def _count_sample(self, index: int, row_count: int) -> SampleCounts:
-        file = self._files[index]
-        if (file, row_count) not in self._samples:  # A prefetch has read it.
-            request = SampleFile(file, self._options, row_count)
-            (self._samples[file, row_count],) = await self._pool.collect_replies(request)
-        return self._samples[file, row_count]
+    async def _count_sample(self, index: int, start: int, row_count: int) -> SampleCounts:
+        key = self._files[index], start, row_count
+        if key not in self._samples:  # A prefetch has read it.
+            request = SampleFile(self._files[index], self._options, start, row_count)
+            (self._samples[key],) = await self._pool.collect_replies(request)
+        return self._samples[key]
 
     async def _write_file(
         self, blobs: BlobClient, index: int, plan: PartitionPlan, dictionary: Dictionary
     ) -> Partition:
-        plan = replace(plan, traffic_fraction=1.0)
-        partition = await self._write_segments(blobs, index, plan, dictionary)
-        return self._results[index].complete_partition(partition)
+        async def write_part(part_index: int) -> FilePart:
+            key = index, part_index, plan.rows_per_block, plan.dictionary
+            if prefetch := self._prefetches.pop(key, None):
+                replies = _replay_replies(await prefetch)
+            else:
+                request = self._create_request(index, plan, dictionary, part_index)
+                replies = self._pool.stream_replies(request)
+            # Prefetched parts have a semaphore of their own, so that they leave no parser idle.
+            async with self._prefetch_semaphore if prefetch else self._file_semaphore:
+                return await write_replies(blobs, plan, replies)
 
-    async def _write_segments(
-        self, blobs: BlobClient, index: int, plan: PartitionPlan, dictionary: Dictionary
-    ) -> Partition:
         for task in self._prefetch_loops:
             task.cancel()
-        if prefetch := self._prefetches.pop((index, plan.rows_per_block, plan.dictionary), None):
-            prefetched = await prefetch
+        plan = replace(plan, traffic_fraction=1.0)
+        return await write_file(blobs, plan, write_part)
 
-            async def pop_segment() -> Segment | None:
-                return prefetched.pop(0) if prefetched else None
-
-            # These writes have a semaphore of their own, so that they leave no parser idle.
-            async with self._prefetch_semaphore:
-                return await write_partition(blobs, pop_segment, plan)
-        segments = self._parse_file(index, plan, dictionary)
-        async with self._file_semaphore, aclosing(segments):
-            return await write_partition(blobs, lambda: anext(segments, None), plan)
-
-    def _parse_file(
-        self, index: int, plan: PartitionPlan, dictionary: Dictionary
-    ) -> AsyncGenerator[Segment, None]:
-        """A file with more than one core's share of the bytes is parsed by several threads."""
+    def _create_request(
+        self, index: int, plan: PartitionPlan, dictionary: Dictionary, part_index: int
+    ) -> ParseFile:
+        """A part with more than one core's share of the bytes is parsed by several threads."""
         file = self._files[index]
-        thread_count = max(1, math.ceil(file.byte_count / self._bytes_per_core))
-        request = ParseFile(file, self._options, plan, dictionary.content, thread_count)
-        return self._pool.parse_file(request, partial(self._results.__setitem__, index))
+        byte_count = file.byte_count / plan.source.part_count
+        thread_count = max(1, math.ceil(byte_count / self._bytes_per_core))
+        return ParseFile(file, self._options, plan, dictionary.content, thread_count, part_index)
+
+
+async def _replay_replies(replies: list[Segment | ParseResult]) -> ParseReplies:
+    while replies:
+        yield replies.pop(0)
 
 
 def _create_path(description: SourceDescription) -> FilePath:

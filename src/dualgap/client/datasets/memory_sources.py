@@ -47,7 +47,7 @@ def open_rows(
     ]
 
 
-async def _count_first_rows(rows: Rows, row_count: int) -> SampleCounts:
+async def _count_first_rows(rows: Rows, _start: int, row_count: int) -> SampleCounts:
     return await run_blocking(count_sample, next(split_into_blocks([rows], row_count)))
 
 

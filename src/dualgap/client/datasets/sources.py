@@ -8,17 +8,19 @@ from dualgap.protocol.records import FilePath, Partition
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.schema.specification import FeatureSpecification
 
+SampleCounter = Callable[[int, int], Awaitable[SampleCounts]]
+
 
 @dataclass(frozen=True)
 class Source:
     """A matrix has no paths. write_partition may be called again after a lease has expired.
 
     file_keys has SourceFile.compute_key of each file.
-    count_sample counts the given number of first rows.
+    count_sample(start, row_count) counts the first rows from 0 or from another part bound.
     """
 
     description: SourceDescription
-    count_sample: Callable[[int], Awaitable[SampleCounts]]
+    count_sample: SampleCounter
     write_partition: Callable[[PartitionPlan, Dictionary], Awaitable[Partition]]
     paths: tuple[FilePath, ...] = ()
     file_keys: tuple[int, ...] = ()

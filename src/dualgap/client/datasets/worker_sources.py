@@ -12,23 +12,26 @@ from dualgap.client.datasets.sources import Listing, Source
 from dualgap.client.session.connection import Connection
 from dualgap.errors import UnavailableError
 from dualgap.files.locations import AnyLocation, format_location, sort_naturally
+from dualgap.ingest.file_parts import FilePart, write_file
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.ingest.source_columns import unify_descriptions
-from dualgap.operations.worker_calls import create_operation_id, run_operation
-from dualgap.operations.worker_operations import (
+from dualgap.operations.import_requests import (
     DescribeWorkerFile,
     FileListing,
     ImportWorkerFile,
+    ImportWorkerPart,
     ListedFile,
     ListWorkerFiles,
     SampleWorkerFile,
 )
+from dualgap.operations.worker_calls import create_operation_id, run_operation
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import MAX_RECORDED_WORKERS, FilePath, Partition
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.runtime.concurrency import gather_results
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.schema.specification import ReadOptions
+from dualgap.transport.calls import Request
 
 # Per worker, which parses as many of them at once as its cores allow.
 MAX_OPEN_FILES = 16
@@ -44,6 +47,7 @@ class WorkerFiles:
         self._semaphores = defaultdict[str, asyncio.Semaphore](
             lambda: asyncio.Semaphore(MAX_OPEN_FILES)
         )
+        self._part_counts = Counter[str]()
         self._options: ReadOptions | None = None
         self._descriptions: dict[SourceFile, SourceDescription] = {}
 
@@ -84,12 +88,17 @@ class WorkerFiles:
         def create_source(group: list[ListedFile], description: SourceDescription) -> Source:
             file = group[0].file
 
-            async def count_sample(row_count: int) -> SampleCounts:
-                request = SampleWorkerFile(create_operation_id(), file, unified_options, row_count)
+            async def count_sample(start: int, row_count: int) -> SampleCounts:
+                request = SampleWorkerFile(
+                    create_operation_id(), file, unified_options, start, row_count
+                )
                 counts: SampleCounts = await self._run_operation(locations[group[0]], request)
                 return counts
 
             async def write_partition(plan: PartitionPlan, _: Dictionary) -> Partition:
+                if plan.source.part_count > 1:
+                    holders = [(item.file, locations[item]) for item in group]
+                    return await self._write_parts(holders, unified_options, plan)
                 request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
                 partition: Partition = await self._run_operation(locations[group[0]], request)
                 return partition
@@ -110,10 +119,31 @@ class WorkerFiles:
         sources = list(map(create_source, groups, descriptions))
         return Listing(sources, named_paths, empty_paths, expired)
 
+    async def _write_parts(
+        self,
+        copies: Sequence[tuple[SourceFile, list[NodeStatus]]],
+        options: ReadOptions,
+        plan: PartitionPlan,
+    ) -> Partition:
+        """Give each part to the worker with the fewest, among those that have the file."""
+        readers = [(file, workers, worker) for file, workers in copies for worker in workers]
+        fraction = plan.traffic_fraction / min(len(readers), plan.source.part_count)
+        part_plan, counts = replace(plan, traffic_fraction=fraction), self._part_counts
+
+        async def write_part(index: int) -> FilePart:
+            file, workers, worker = min(readers, key=lambda item: counts[item[2].node_id])
+            counts[worker.node_id] += 1
+            request = ImportWorkerPart(create_operation_id(), file, options, part_plan, index)
+            others = (other for other in workers if other is not worker)
+            part: FilePart = await self._run_operation([worker, *others], request)
+            return part
+
+        return await write_file(self._connection.blobs, plan, write_part)
+
     async def _run_operation(
         self,
         workers: list[NodeStatus],
-        request: DescribeWorkerFile | SampleWorkerFile | ImportWorkerFile,
+        request: Request[Any],
     ) -> Any:
         connection = self._connection
         async with self._semaphores[workers[0].node_id]:

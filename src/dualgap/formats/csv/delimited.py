@@ -32,6 +32,7 @@ from dualgap.formats.tables.columns import ROLE_ADVICE, list_crossed_columns
 from dualgap.formats.tables.kinds import is_fractional
 from dualgap.formats.tables.table_source import TableSource
 from dualgap.formats.text import (
+    TextSource,
     count_line_ends,
     create_text_chunk,
     estimate_line_count,
@@ -51,9 +52,7 @@ HEADER_PADDING = ' \t"\N{BYTE ORDER MARK}'
 TOTAL_TITLE = re.compile(r"(grand )?(totals?|sum):?", re.IGNORECASE)
 
 
-class DelimitedSource(TableSource):
-    position_unit = "line"
-
+class DelimitedSource(TextSource, TableSource):
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
         self._layout = detect_layout(request)
@@ -128,6 +127,10 @@ class DelimitedSource(TableSource):
 
     def estimate_row_count(self) -> int:
         return max(0, estimate_line_count(self.request.path) - self._layout.skipped_line_count)
+
+    def list_part_bounds(self) -> Sequence[int]:
+        """With quoting, only the earlier text shows whether a line ending ends a row."""
+        return () if has_quoting(self._layout.delimiter) else super().list_part_bounds()
 
     def read_chunks(self) -> Chunks:
         self._validate_skipped_lines()

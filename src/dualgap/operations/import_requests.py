@@ -1,0 +1,79 @@
+"""Requests with which a client imports the workers' files. worker_calls.py polls them."""
+
+import msgspec
+
+from dualgap.ingest.file_parts import FilePart
+from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
+from dualgap.protocol.records import Partition
+from dualgap.rows.packed.dictionary import SampleCounts
+from dualgap.schema.specification import ReadOptions
+from dualgap.transport.calls import Request
+
+
+class ListedFile(msgspec.Struct, frozen=True):
+    """resolved and aliases are those of FilePath."""
+
+    file: SourceFile
+    resolved: str
+    aliases: tuple[str, ...]
+
+
+class FileListing(msgspec.Struct, frozen=True):
+    """named_paths maps each requested path to its forms with and without symbolic links.
+
+    Those and the files' names are relative to the import directory. empty_paths are the requested
+    paths without files. is_remote means that the import directory is a URI.
+    """
+
+    files: tuple[ListedFile, ...]
+    named_paths: dict[str, tuple[str, ...]]
+    empty_paths: tuple[str, ...]
+    is_remote: bool = False
+
+
+class ListWorkerFiles(Request[FileListing | None], frozen=True):
+    """Each path is a file or directory, relative to the import directory or absolute within it.
+
+    Only the worker node_id answers, because another can have taken its address.
+    """
+
+    has_idle_timeout = True
+
+    operation_id: str
+    paths: tuple[str, ...]
+    node_id: str
+
+
+class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):
+    operation_id: str
+    file: SourceFile
+    options: ReadOptions
+
+
+class SampleWorkerFile(Request[SampleCounts | None], frozen=True):
+    has_idle_timeout = True
+
+    operation_id: str
+    file: SourceFile
+    options: ReadOptions
+    start: int
+    row_count: int
+
+
+class ImportWorkerFile(Request[Partition | None], frozen=True):
+    operation_id: str
+    file: SourceFile
+    options: ReadOptions
+    plan: PartitionPlan
+
+
+class ImportWorkerPart(Request[FilePart | None], frozen=True):
+    """Like ImportWorkerFile, for a file of several parts. The client writes the block list."""
+
+    has_idle_timeout = True
+
+    operation_id: str
+    file: SourceFile
+    options: ReadOptions
+    plan: PartitionPlan
+    part_index: int
