@@ -72,7 +72,7 @@ The higher limit lets a later release try larger dictionaries, so a reader must 
 | 44 | u32 | `feature_count`: the largest feature with an entry, plus 1; or 0 |
 | 48 | u32 | `max_tile_nonzero_count`, which sizes the decoder's buffers |
 | 52 | u32 | `label_count`, from 1 to 16 |
-| 56 | u32; u32 | `attribute_count`, from 0 to 16; 0 |
+| 56 | u32; u32 | `attribute_count`, from 0 to 16, including the time; `has_time`, 0 or 1 |
 | 64 | u32 each | The offset of each section from the block's start, and then `byte_count`. Padded to a multiple of 8 |
 
 The sections are the `ceil(row_count / 32)` tiles and then the attributes, without gaps. Each is a u64 checksum and its content, padded to a multiple of 8.
@@ -101,14 +101,14 @@ A tile has `r = 32` rows, and the last one has the rest. A `list` is an `array(r
 Within a row, a list's items ascend by **feature**, which is the order of `Rows`, so nothing is sorted. A row has a feature at most once, because the readers have summed duplicates,
 and the feature of a column is in no list. Values, labels, weights and offsets are finite. Rows are never padded or reordered, so a list column or a row of 2^22 entries needs no special case.
 
-### Attribute (*untried*)
+### Attribute
 
 The content is a u32 `value_count` of at most 4,096, the values, and an `array(row_count)` of indices into them. A value is one byte of length and that many bytes.
 The values are those that occur in the block, in ascending order.
 
 | Attribute | Value | Order |
 |---|---|---|
-| Event time, always first if present | The interval's start in seconds since 1970 UTC, as 8 bytes, signed. It is the time rounded down to a multiple of the resolution | Numeric |
+| Event time, which is the first if `has_time` | The interval's start in seconds since 1970 UTC, as 8 bytes, signed. It is the time rounded down to a multiple of the resolution | Numeric |
 | Others | The UTF-8 text that hashing version 4 gives the cell as a category. Length 0 means missing | By bytes |
 
 A value of over 255 bytes makes its row invalid. A file with over 4,096 values of one attribute is refused, and for the time the error suggests a coarser resolution.
@@ -140,7 +140,7 @@ The rows, as LIBSVM text with indices from 0, are `0 7:2.5 100:1 102:1 1000:1`, 
     70  01 02   01 07   00                                  labels 0, 1, 0; weights 1, 1, 1; offsets 0
     75  83 1d 00   9a 99 99 99 99 99 b9 3f                  column 7: codes 5, 3, 0, and 0.1 as a float64
 
-## 2. Records (*untried*)
+## 2. Records
 
 All new fields have defaults that describe an earlier release. `BlockReference` and `compute_block_key` do not change.
 
@@ -189,9 +189,9 @@ The same step returns each block's selected row count, and a `RowSummary` for ea
 
 1. The import reuses the dictionary of the dataset's last partition, if the rows that have it and the new rows together are at most an eighth of the dataset after the import.
    A sliding window thus has about 8 dictionaries, each of them at most an eighth of the window old when it is used, and most refreshes read no sample.
-2. Otherwise it takes a sample of `min(2^18, (stored rows + new rows) / 16)` rows, but at least 1,024 if there are as many. Equal parts come from the starts of up to 16 new files, evenly spaced in the import's order.
-   If those are too short, the dataset's last blocks supply the rest. The client reads local files. With `--on-workers`, workers that have the files return their parts as blocks with the empty dictionary.
-3. The client, or one worker, builds the dictionary and stores it under the import's write sequence. Concurrent imports may each make one.
+2. Otherwise it takes a sample of `min(2^18, (stored rows + new rows) / 16)` rows, but at least 1,024 if there are as many. Pieces of about 2^15 and at most 2^16 rows come from the starts of new files or parts, evenly spaced in the import's order.
+   If the new rows are too few, the dataset's last blocks supply the rest. A parser returns the counts of its piece, not the rows.
+3. The client merges the counts, and stores the dictionary under the import's write sequence, also if it is reused. Concurrent imports may each make one.
 
 | Part | Rule, with ties in ascending order of the feature or value |
 |---|---|
@@ -287,13 +287,15 @@ A consumer prefetches a feature's word 96 entries ahead, and replaces the featur
 Section 9 has a faster arrangement of these stages.
 They provide the interface in section 6 of exchange-formats.md. Code that is not a kernel uses these, in `rows/`:
 
-    create_dictionary(sample: Rows) -> Dictionary                 encode_dictionary, decode_dictionary
-    encode_block(rows: Rows, dictionary: Dictionary) -> bytes
+    create_dictionary(sample: Rows) -> Dictionary                 decode_dictionary
+    encode_block(rows: Rows, dictionary: Dictionary) -> bytes     encode_blocks
     read_header(buffer) -> BlockHeader
-    decode_block(buffer, dictionary: Dictionary | None, selected: Flags | None = None) -> Rows
-    read_attribute(buffer, index: int) -> tuple[list[bytes], Indices]
+    decode_block(buffer, dictionary: Dictionary, selected: Flags | None = None) -> Rows
+    read_attribute(buffer, index: int) -> Attribute
 
-`Rows` gains `extra_labels`, with NaN for a missing one, and `attributes`. `decode_block` returns ascending indices, and `base_margins=None` if all are +0.0. It checks every rule of section 1.
+`Rows` has `times`, `extra_labels`, with NaN for a missing one, and `attributes`. `decode_block` returns ascending indices, and `base_margins=None` if all are +0.0.
+It checks the checksums, all bounds and every invariant of `Rows`. It accepts valid rows that a writer would have encoded otherwise, for example with a wider array.
+`storage/stored_blocks.py` reads a block of any release with its dictionary.
 
 ### Order
 
@@ -349,12 +351,12 @@ A pass takes windows of random extents, at least 16, with a proportional part of
 **Spare copies** are cache files without a numbering. To finish another worker's blocks, a worker verifies them, builds a temporary `FeatureSpace` (120 ns per row), and scans them, with row sums for each block.
 Only the owner takes steps.
 
-## 8. Block sizes, large files and earlier formats (*untried*)
+## 8. Block sizes, large files and earlier formats
 
 `rows_per_block` is chosen as today, which gives about 52,000 rows and 3.4 MB at the target. A block's fixed cost is about 100 bytes, and it is decoded without Python, so small blocks need no groups.
 
-**A file is divided into parts by its content alone**, so that any number of workers gives the same blocks. A Parquet part is the fewest consecutive row groups that have 2^19 rows. A part of uncompressed text
-has the records that start in one range of 128 MiB, if a line ending always ends a record. Any other file is one part. Each part starts a block and a segment. Threads share a part as today.
+**A file is divided into parts by its content alone**, so that any number of workers gives the same blocks. A Parquet part is the fewest consecutive row groups that have 2^19 rows and a 64th of the file. A part of uncompressed text
+starts after the first line feed from a multiple of 128 MiB on, if a line ending always ends a record. Any other file is one part. Each part starts a block and a segment. Threads share a part as today.
 The parts' block lists are concatenated, and `merge_summaries`, `merge_sketches` and `merge_digests` combine the rest. A part's row digests start from 0, and are shifted when the earlier parts are known.
 
 **Blocks of formats 1 and 3 are never rewritten.** Their decoders move to `migrations`. A worker verifies and decodes such a block, and encodes it as format 4 in its cache, with a local dictionary
