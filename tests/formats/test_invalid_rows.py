@@ -53,7 +53,7 @@ def test_invalid_rows_are_skipped_counted_and_reported(
     rows = concatenate_rows(list(read_source(source, 2)))
     assert rows.labels.tolist() == [row for row in range(ROW_COUNT) if row not in INVALID_ROWS]
     assert source.invalid_row_count == 5
-    positions = [record.args[2] for record in caplog.records]
+    positions = [int(record.args[1].split()[1]) for record in caplog.records]
     assert positions == [row + first_position for row in INVALID_ROWS]
     with pytest.raises(InvalidInputError, match=f" {positions[-1]}: .*--max-invalid-rows 4"):
         read_file(path, max_invalid_rows=4)
