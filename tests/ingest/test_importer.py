@@ -71,7 +71,6 @@ async def test_puts_overlap_and_blocks_keep_their_order(monkeypatch):
     announced = {item.first_index: item for item in blobs.announcements}
     for index, block in enumerate(blobs.blocks):
         assert announced[index].blocks == (block,)
-        assert announced[index].summary.row_count == index + 1
 
 
 @pytest.mark.parametrize("failing_index", [0, SEGMENT_COUNT - 1])

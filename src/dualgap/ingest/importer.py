@@ -26,7 +26,7 @@ PUT_TIMEOUT = 120.0
 CONGESTED_PUT_TIMEOUT = 12 * PUT_TIMEOUT
 PUT_RETRY_SECONDS = 30.0
 ANNOUNCEMENT_TIMEOUT = 1.0
-# Each announcement merges all summaries, and merging fewer at a time can lose a dense column.
+# It bounds the memory of a partition's summaries. Merging fewer at a time can lose a dense column.
 MAX_SUMMARY_COUNT = 128
 
 
@@ -95,7 +95,6 @@ class PartitionWriter:
             math.ceil(plan.source.estimated_row_count / plan.rows_per_block),
             len(self._blocks),
             run.blocks,
-            join_summaries(self._summaries),
         )
         self._blocks += run.blocks
         self._row_digests += run.row_digests

@@ -14,7 +14,6 @@ from dualgap.protocol.records import (
     RoundRecord,
     Version,
 )
-from dualgap.rows.summary import RowSummary
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Reply, Request
@@ -156,7 +155,7 @@ class OpenImport(Request[ImportLease], frozen=True):
 class AnnounceBlocks(Request[None], frozen=True):
     """Let workers load consecutive blocks that an import has stored, before they are committed.
 
-    The other fields describe their partition. summary covers its rows up to the last of blocks.
+    The other fields describe their partition.
     """
 
     identity: str
@@ -164,7 +163,6 @@ class AnnounceBlocks(Request[None], frozen=True):
     estimated_block_count: int
     first_index: int
     blocks: tuple[BlockReference, ...]
-    summary: RowSummary
 
 
 class CloseImport(Request[None], frozen=True):

@@ -41,11 +41,11 @@ def test_job_fetches_no_block_of_a_preloaded_partition():
     async def run_preloaded_job():
         await asyncio.sleep(5.0)
         (leader,) = simulation.cluster.list_leaders()
-        identity, summary = partition.partition.identity, partition.partition.summary
+        identity = partition.partition.identity
         blocks = partition.block_list.blocks
         for start in reversed(range(0, len(blocks), 3)):
             part = blocks[start : start + 3]
-            request = api.AnnounceBlocks(identity, 1.0, len(blocks), start, part, summary)
+            request = api.AnnounceBlocks(identity, 1.0, len(blocks), start, part)
             await simulation.client.network.call(leader.address, request, 5.0)
         await asyncio.sleep(1.0)
         await run_job(simulation, "job", gap=0.01)
