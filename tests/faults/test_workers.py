@@ -1,6 +1,9 @@
 """Workers that are paused, cut off, slow or restarted, and repeated or lost messages."""
 
 import random
+import signal
+
+import psutil
 
 from tests.faults.injection import corrupt_files, slow_down_node
 from tests.faults.messages import ANNOUNCEMENT, ROUND_MESSAGES, UPDATE_SLICE
@@ -20,6 +23,24 @@ def test_blocks_of_paused_workers_move_within_two_deadlines(open_launched_scenar
         scenario.certify_model()
         cluster.resume_nodes(paused)
         scenario.certify_model(l2="100/n", gap=1e-6, warm_start=True)
+        scenario.audit_head()
+
+
+def test_terminated_worker_exits_only_after_others_have_its_blocks(open_launched_scenario):
+    with open_launched_scenario(worker_count=4) as scenario:
+        with scenario.run_endless_job():
+            scenario.wait_for_all_workers()
+            worker = scenario.cluster.list_nodes("worker")[0]
+            process = psutil.Process(scenario.cluster.pids.pop(worker))
+            block_count = sum(node["block_count"] for node in scenario.get_nodes().values())
+            process.send_signal(signal.SIGTERM)
+            process.wait(timeout=15)
+            counts = {key: node["block_count"] for key, node in scenario.get_nodes().items()}
+            assert (counts[worker], sum(counts.values())) == (0, block_count)
+            logs = "".join(path.read_text() for path in scenario.cluster.directory.rglob("*.log"))
+            assert f"worker={worker} reason='it is stopping'" in logs
+            scenario.wait_for_complete_round([worker])
+        scenario.certify_model()
         scenario.audit_head()
 
 
