@@ -1,15 +1,24 @@
 """The kernels that hash cells and merge rows agree with plain Python."""
 
+import itertools
+import re
 from collections import defaultdict
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from xxhash import xxh64_intdigest
 
+from dualgap import ReadOptions
+from dualgap.formats import parquet
+from dualgap.formats.csv.plain_cells import split_plain_cells
+from dualgap.formats.readers import open_source
 from dualgap.formats.tables.field_merging import Field, merge_fields
 from dualgap.formats.tables.hashing import hash_categories
+from dualgap.formats.tables.plain_integers import convert_integers, has_plain_integers
 from dualgap.rows.normalization import normalize_rows
+from tests.formats.comparison import list_entries, read_file
 
 SEEDS = np.array([2**64 - 5], np.uint64)
 
@@ -81,3 +90,46 @@ def test_rows_are_sorted_and_equal_indices_are_summed_in_order(modulus, max_leng
     result, duplicate_count = normalize_rows(offsets, indices, values, np.zeros(row_count))
     assert list_rows(*list(vars(result).values())[:5]) == expected
     assert duplicate_count == len(indices) - distinct_count
+
+
+@pytest.mark.parametrize("cell_type", [pa.string(), pa.large_binary()])
+def test_only_the_shortest_text_of_an_integer_is_plain(cell_type):
+    for parts in itertools.product(["", "-", "0", "7", "+", ".", " ", "/", ":"], repeat=3):
+        text = "".join(parts)
+        cells = pa.array(["x", "-12", None, text, "x"], cell_type)[1:4]
+        is_plain = bool(re.fullmatch("(0|-?[1-9][0-9]*)?", text))
+        assert has_plain_integers(cells) == is_plain, text
+        numbers = convert_integers(cells)
+        assert numbers.tolist() == [-12, 0, int(text or 0)] if is_plain else numbers is None
+    assert convert_integers(pa.array([str(2**63)], cell_type)) is None
+
+
+@pytest.mark.parametrize("column_count", [1, 2, 40])
+@pytest.mark.parametrize("row_count", [1, 3, 700])
+def test_plain_text_is_split_at_every_delimiter(column_count, row_count):
+    random = np.random.default_rng(row_count)
+    lengths = random.choice([0, 0, 1, 8, 31, 32, 33, 200], (row_count, column_count))
+    rows = [[random.bytes(length).hex().encode()[:length] for length in row] for row in lengths]
+    lines = [b",".join(row) + b"\n" for row in rows]
+
+    def split_lines(lines):
+        return split_plain_cells(np.frombuffer(b"".join(lines), np.uint8), ",", column_count)
+
+    expected = [[cell or None for cell in column] for column in zip(*rows, strict=True)]
+    assert [cells.to_pylist() for cells in split_lines(lines)] == expected
+    for prefix in b",", b'"', b"\r", b"x" * 2**20:
+        assert split_lines([*lines[:-1], prefix + lines[-1]]) == []
+    if column_count > 1:
+        assert split_lines([b"," + lines[0], lines[0].replace(b",", b"", 1)]) == []
+
+
+def test_columns_that_are_read_as_dictionaries_give_the_same_rows(tmp_path, monkeypatch):
+    sites = ["a", None, "", "\\N", "b"] * 400 + [f"site{index}" for index in range(2000)]
+    table = pa.table({"label": [1] * 4000, "site": sites, "id": list(map(str, range(4000)))})
+    pq.write_table(table, path := tmp_path / "rows.parquet", row_group_size=1000)
+    expected = list_entries(read_file(path, crosses=[("site", "id")]))
+    monkeypatch.setattr(parquet, "MIN_ENCODED_ROW_COUNT", 0)
+    assert open_source(path, ReadOptions())._find_repetitive_columns() == ["site"]
+    for value_count in 2**22, 500:
+        monkeypatch.setattr(parquet, "MAX_WHOLE_GROUP_VALUE_COUNT", value_count)
+        assert list_entries(read_file(path, crosses=[("site", "id")])) == expected

@@ -64,7 +64,7 @@ from dualgap.schema.specification import (
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
 VECTOR_FIELDS = ["type", "size", "indices", "values"]
 COLUMN_COUNT_KEY = b"column_count"
-BATCH_VALUE_COUNT = 2**20
+BATCH_VALUE_COUNT = 2**22
 MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
 READ_BUFFER_BYTE_COUNT = 2**20
 SIGNATURE = b"PAR1"
@@ -72,6 +72,7 @@ SIGNATURE = b"PAR1"
 TRAILER_BYTE_COUNT = 9
 # Each choice of label and weight columns costs one more hash of the file.
 MAX_ALTERNATIVE_COUNT = 64
+MIN_ENCODED_ROW_COUNT, MAX_ENCODED_CELL_BYTES = 2**17, 4
 SAMPLE_ROW_COUNT = 1000
 # The reader of each part parses the whole footer, and may scan columns of floats for their roles.
 MIN_PART_ROW_COUNT, MAX_PART_COUNT = 2**19, 64
@@ -104,7 +105,12 @@ def open_parquet_source(request: ReadRequest) -> Source:
 
 
 @contextlib.contextmanager
-def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0) -> Iterator[Any]:
+def _open_file(
+    request: ReadRequest,
+    metadata: Any = None,
+    buffer_size: int = 0,
+    encoded_names: Sequence[str] = (),
+) -> Iterator[Any]:
     """A ParquetFile is not shared between threads. A buffer_size of 0 reads whole columns."""
     path = request.path
     is_remote = isinstance(path, RemotePath)
@@ -114,6 +120,7 @@ def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0)
             stream,
             metadata=metadata,
             buffer_size=buffer_size,
+            read_dictionary=encoded_names or None,
             pre_buffer=is_remote and not buffer_size,
             page_checksum_verification=True,
             # Spark writes microseconds. Nanoseconds overflow for dates such as 9999-12-31.
@@ -123,6 +130,7 @@ def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0)
 
 class ParquetSource(Source):
     _used_names: list[str]
+    _encoded_names: Sequence[str] = ()  # The columns that are read as dictionaries.
 
     def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request)
@@ -168,7 +176,9 @@ class ParquetSource(Source):
             group = groups[indices[0]]
             batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // value_count
             row_count = 0
-            with _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
+            with _open_file(
+                self.request, metadata, READ_BUFFER_BYTE_COUNT, self._encoded_names
+            ) as file:
                 for batch in file.iter_batches(batch_size, indices, names):
                     row_count += batch.num_rows
                     yield self._create_chunk(functools.partial(pa.table, batch))
@@ -208,7 +218,7 @@ class ParquetSource(Source):
                 yield batch[0]
 
     def _read_groups(self, indices: list[int], names: list[str]) -> Any:
-        with _open_file(self.request, self._metadata) as file:
+        with _open_file(self.request, self._metadata, 0, self._encoded_names) as file:
             table = file.read_row_groups(indices, names, use_threads=False)
         groups = map(self._metadata.row_group, indices)
         _require_row_count(table.num_rows, sum(group.num_rows for group in groups))
@@ -270,7 +280,31 @@ class TableParquetSource(TableSource, ParquetSource):
 
     def read_chunks(self) -> Chunks:
         self.check_roles()
+        self._encoded_names = self._find_repetitive_columns()
         yield from super().read_chunks()
+
+    def _find_repetitive_columns(self) -> list[str]:
+        """Return the string columns whose first row group has a small dictionary.
+
+        Each of their values is decoded and hashed once. A large dictionary would double the time.
+        """
+        metadata, types = self._metadata, self.specification.get_column_types()
+        fields = [self._fields[name] for name in self._used_names if types.get(name) == "string"]
+        names = [field.name for field in fields if field.type in (pa.string(), pa.large_string())]
+        if not names or metadata.num_rows < MIN_ENCODED_ROW_COUNT:
+            return []
+        with _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
+            # This raises for corrupt metadata, for which column() would abort the process.
+            if not next(file.iter_batches(1, [0], names, False), None):
+                return []
+        indices = [
+            i for i in range(metadata.num_columns) if metadata.schema.column(i).path in names
+        ]
+        return [
+            column.path_in_schema
+            for column in map(metadata.row_group(0).column, indices)
+            if column.total_uncompressed_size < MAX_ENCODED_CELL_BYTES * column.num_values
+        ]
 
     def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
         fields = (self._flatten_column(self._fields[name], columns[name]) for name in columns)

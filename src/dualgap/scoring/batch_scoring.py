@@ -55,7 +55,7 @@ def predict_rows(rows: Iterable[Row], model: Model) -> list[float]:
 def load_batch_kernels(model: Model) -> None:
     """Spare the first batch the import of Numba, and any compilation."""
     load_hashing_kernels()
-    hash_categories(pa.array([0]), "", "integer", np.zeros(1, np.uint64))
+    hash_categories(pa.array([False]), "", "integer", np.zeros(1, np.uint64))
     model.sparse_weights.take(np.zeros(1, np.int64))
 
 

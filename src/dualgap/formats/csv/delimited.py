@@ -19,9 +19,11 @@ from numpy.typing import NDArray
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.formats.csv.escaping import QUOTE, Quoting, has_quoting
 from dualgap.formats.csv.layout import detect_layout, is_number, split_records
+from dualgap.formats.csv.plain_cells import split_plain_cells
 from dualgap.formats.csv.stray_quotes import refuse_joined_rows
 from dualgap.formats.invalid_rows import convert_chunk
 from dualgap.formats.source import Batch, Chunks, ReadRequest
+from dualgap.formats.tables.arrow_types import view_contents
 from dualgap.formats.tables.cells import (
     combine_chunks,
     convert_required_numbers,
@@ -30,6 +32,7 @@ from dualgap.formats.tables.cells import (
 )
 from dualgap.formats.tables.columns import ROLE_ADVICE, list_crossed_columns
 from dualgap.formats.tables.kinds import is_fractional
+from dualgap.formats.tables.plain_integers import has_plain_integers
 from dualgap.formats.tables.table_source import TableSource
 from dualgap.formats.text import (
     TextSource,
@@ -104,6 +107,8 @@ class DelimitedSource(TextSource, TableSource):
                         continue
                     empty_names.discard(name)
                 for item in types.copy():
+                    if item == "integer" and has_plain_integers(cells):
+                        continue
                     if pc.match_substring_regex(cells, CELL_PATTERNS[item]).false_count:
                         types.discard(item)
             return no_rows
@@ -140,7 +145,7 @@ class DelimitedSource(TextSource, TableSource):
         parse = functools.partial(self._parse_chunk, convert)
         start = self._layout.skipped_byte_count
         for text in read_text_parts(self, CHUNK_BYTE_COUNT, start, self._quoting.find_end):
-            if QUOTE in np.frombuffer(text, np.uint8):
+            if QUOTE in text.obj:  # type: ignore[operator]
                 text = memoryview(self._quoting.convert_escapes(bytes(text)))
             yield create_text_chunk(text, parse, self._list_row_starts)
 
@@ -176,7 +181,7 @@ class DelimitedSource(TextSource, TableSource):
 
     def _convert_cells(self, unconfirmed_columns: list[str], columns: Mapping[str, Any]) -> Batch:
         for name, column_type in self.specification.get_column_types().items():
-            if name in columns and column_type != "number":
+            if name in columns and column_type != "number" and not _is_ascii(columns[name]):
                 require_utf8(columns[name], name)
         batch = self.convert_columns(columns, self._layout.delimiter == ";")
         for name in columns.keys() & unconfirmed_columns:
@@ -188,12 +193,15 @@ class DelimitedSource(TextSource, TableSource):
     ) -> Batch:
         delimiter = self._layout.delimiter
         text = np.frombuffer(chunk, np.uint8)
-        has_quotes = QUOTE in text
-        if has_quotes:
-            self._refuse_joined_rows(chunk)
-        arrays = self._split_cells(chunk, has_quotes and has_quoting(delimiter))
-        if has_quotes and not has_quoting(delimiter):
-            arrays = [_remove_quotes(cells) for cells in arrays]
+        if arrays := split_plain_cells(text, delimiter, len(self._layout.stored_names)):
+            line_count = len(arrays[0])
+        else:
+            line_count, has_quotes = count_line_ends(text), QUOTE in text
+            if has_quotes:
+                self._refuse_joined_rows(chunk)
+            arrays = self._split_cells(chunk, has_quotes and has_quoting(delimiter))
+            if has_quotes and not has_quoting(delimiter):
+                arrays = [_remove_quotes(cells) for cells in arrays]
         row_indices = np.arange(len(arrays[0]))
         if self._skips_blank_rows and (is_blank := _match_rows(arrays, _is_blank)).any():
             arrays = [cells.filter(~is_blank) for cells in arrays]
@@ -214,7 +222,7 @@ class DelimitedSource(TextSource, TableSource):
             record = next(itertools.islice(records, int(row_indices[error.row_index]), None), None)
             line = record.start_line if record else error.row_index
             raise InvalidRowError(str(error), line) from None
-        return dataclasses.replace(batch, position_count=count_line_ends(text))
+        return dataclasses.replace(batch, position_count=line_count)
 
     def _split_cells(self, chunk: memoryview, is_quoted: bool) -> list[Any]:
         """Return one binary array per column, with null for an empty cell."""
@@ -263,7 +271,13 @@ def _choose_block_size(chunk: memoryview) -> int:
     return size
 
 
+def _is_ascii(cells: Any) -> bool:
+    return bool(view_contents(cells)[1].max(initial=0) < 0x80)
+
+
 def _refuse_fractions(cells: Any, name: str) -> None:
+    if has_plain_integers(cells):
+        return
     content = (cells.buffers()[2] or pa.py_buffer(b"")).to_pybytes()
     if any(mark in content for mark in (b".", b",", b"e-", b"E-")):
         texts = convert_text(cells.unique(), name).drop_null().to_pylist()

@@ -17,6 +17,9 @@ LIST_TYPES = (
     pa.ListViewType,
     pa.LargeListViewType,
 )
+# The type of each one's offsets.
+TEXT_TYPES = dict.fromkeys((pa.string(), pa.binary()), "int32")
+TEXT_TYPES |= dict.fromkeys((pa.large_string(), pa.large_binary()), "int64")
 EXTENSION_NAME_KEY = b"ARROW:extension:name"
 UUID_HYPHEN_POSITIONS = [8, 12, 16, 20]  # Among the 32 hexadecimal digits.
 
@@ -70,18 +73,30 @@ def _format_uuids(cells: Any) -> Any:
     return pc.if_else(cells.is_valid(), texts, None).cast(pa.large_string())
 
 
-def view_buffer(cells: Any, index: int, dtype: Any) -> NDArray[Any]:
+def _view_buffer(cells: Any, index: int, dtype: Any) -> NDArray[Any]:
     """The result is read-only, because Numba would compile a kernel again for a writable one."""
     content = memoryview(cells.buffers()[index] or b"").toreadonly()
-    return np.frombuffer(content, dtype, len(content) // np.dtype(dtype).itemsize)
+    return np.frombuffer(content, dtype, content.nbytes // np.dtype(dtype).itemsize)
 
 
-def view_contents(cells: Any) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
-    """Return the offsets and the bytes of an array of large strings or large binary cells."""
-    offsets = view_buffer(cells, 1, np.int64)[cells.offset : cells.offset + len(cells) + 1]
-    return offsets if len(cells) else np.frombuffer(bytes(8), np.int64), view_buffer(
-        cells, 2, np.uint8
-    )
+def view_values(cells: Any) -> NDArray[Any]:
+    """Return an array of integers without a copy. A null has any value."""
+    return _view_buffer(cells, 1, str(cells.type))[cells.offset : cells.offset + len(cells)]
+
+
+def view_contents(cells: Any) -> tuple[NDArray[Any], NDArray[np.uint8]]:
+    """Return the offsets and the bytes of an array of one of TEXT_TYPES."""
+    offsets = _view_buffer(cells, 1, TEXT_TYPES[cells.type])[cells.offset :][: len(cells) + 1]
+    offsets = offsets if len(cells) else np.frombuffer(bytes(8), np.int64)
+    return offsets, _view_buffer(cells, 2, np.uint8)
+
+
+def exclude_nulls(values: NDArray[Any], cells: Any) -> NDArray[Any]:
+    """Set the finite value or the flag of each null cell to 0, in place."""
+    if cells.null_count:
+        bitmap, stop = _view_buffer(cells, 0, np.uint8), cells.offset + len(cells)
+        values *= np.unpackbits(bitmap, None, stop, "little")[cells.offset :].view(bool)
+    return values
 
 
 def get_container(cell_type: Any) -> str | None:

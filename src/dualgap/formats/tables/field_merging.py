@@ -20,7 +20,7 @@ from dualgap.rows.entry_kernels import (
     merge_row,
 )
 from dualgap.rows.normalization import find_max_length, validate_values
-from dualgap.runtime.intrinsics import create_pointer, get_array_address
+from dualgap.runtime.intrinsics import create_pointer, get_array_address, prefetch_to_level_2
 from dualgap.runtime.kernels import compile_inline_kernel, compile_lazy_kernel
 from dualgap.schema.limits import MAX_FEATURE_COUNT
 
@@ -34,6 +34,7 @@ class Field(NamedTuple):
     """The features of one column or cross, as contiguous CSR arrays.
 
     values are float64, or booleans for categories. A missing cell may have the value 0.
+    keys may be one key that is broadcast.
     """
 
     offsets: NDArray[np.int64]
@@ -44,19 +45,22 @@ class Field(NamedTuple):
 def merge_fields(fields: Sequence[Field], row_count: int, modulus: int) -> Entries:
     """Equal indices are summed in the order of the fields, those with numbers first."""
     fields = sorted(fields, key=lambda field: field.values.dtype == bool)
-    row_offsets, descriptors = np.zeros(row_count + 1, np.int64), []
-    number_offsets, scalar_offsets = row_offsets, np.arange(row_count + 1)
+    descriptors, scalar_offsets = [], np.arange(row_count + 1)
+    scalar_counts, list_offsets = [0, 0], np.zeros((2, row_count + 1), np.int64)
     for offsets, keys, values in fields:
-        if offsets is not scalar_offsets and np.array_equal(offsets, scalar_offsets):
-            scalar_offsets = offsets
-        row_offsets = row_offsets + offsets
-        if values.dtype != bool:
-            number_offsets = row_offsets
+        if not (has_flags := values.dtype == bool):
             validate_values(offsets, values)
+        if is_scalar := offsets is scalar_offsets or np.array_equal(offsets, scalar_offsets):
+            scalar_offsets = offsets
+            scalar_counts[has_flags] += 1
+        else:
+            list_offsets[int(has_flags)] += offsets
         addresses = offsets.ctypes.data, keys.ctypes.data, values.ctypes.data
-        descriptors.append((*addresses, values.dtype == bool, offsets is scalar_offsets))
+        descriptors.append((*addresses, has_flags, is_scalar, keys.strides == (0,)))
+    number_offsets, flag_offsets = list_offsets + np.outer(scalar_counts, scalar_offsets)
+    row_offsets = number_offsets + flag_offsets
     max_length, entries = find_max_length(row_offsets), Entries.allocate(row_count, row_offsets[-1])
-    table = np.array(descriptors, np.int64).reshape(-1, 5)
+    table = np.array(descriptors, np.int64).reshape(-1, 6)
     _merge_tiles(table, row_offsets, number_offsets, max_length, modulus, entries)
     return entries
 
@@ -76,7 +80,9 @@ _multiply_high: Any = intrinsic(_type_multiply_high)
 @compile_inline_kernel
 def _compute_sort_keys(field: Any, start: int, count: Any, modulus: Any, output: Any) -> None:
     keys = create_pointer(field[1] + 8 * start, np.uint64)
-    if modulus & (modulus - uint64(1)):
+    if field[5]:
+        output[:count] = create_pointer(field[1], np.uint64)[0] % modulus
+    elif modulus & (modulus - uint64(1)):
         reciprocal = ~uint64(0) // modulus
         for entry in range(count):  # The quotient is too small by at most 1.
             index = keys[entry] - _multiply_high(keys[entry], reciprocal) * modulus
@@ -132,6 +138,73 @@ def _write_distinct_row(
     return True
 
 
+@compile_inline_kernel
+def _prefetch_fields(fields: Any, row: int) -> None:
+    """The CPU's own prefetcher does not follow so many arrays. 8 rows together cover all fields."""
+    for position in range(row & 7, len(fields), 8):
+        field = fields[position]
+        prefetch_to_level_2(field[1] + 8 * row * (1 - field[5]))
+        prefetch_to_level_2(field[2] + (row if field[3] else 8 * row))
+
+
+@compile_inline_kernel
+def _transpose_tile(
+    fields: Any, first: int, stops: Any, modulus: Any, field_keys: Any, keys: Any, values: Any
+) -> None:
+    """Copy the rows from first on to their positions in stops. A flag needs no value."""
+    shift = uint64(0)  # The number of fields with one entry in each row, which stops omits.
+    for field in fields:
+        offsets = create_pointer(field[0] + 8 * first, np.int64)
+        start, has_flags = offsets[0], field[3]
+        numbers = create_pointer(field[2] + 8 * start, np.float64)
+        entry_count = uint64(offsets[len(stops)] - start)
+        _compute_sort_keys(field, start, entry_count, modulus, field_keys)
+        if field[4]:
+            for row in range(entry_count):
+                keys[stops[row] + shift] = field_keys[row]
+            for row in range(uint64(0) if has_flags else entry_count):
+                values[stops[row] + shift] = numbers[row]
+            shift += uint64(1)
+            continue
+        for index in range(len(stops)):
+            source, target = uint64(offsets[index] - start), stops[index] + shift
+            length = uint64(offsets[index + 1] - offsets[index])
+            for entry in range(length):
+                keys[target + entry] = field_keys[source + entry]
+            for entry in range(uint64(0) if has_flags else length):
+                values[target + entry] = numbers[source + entry]
+            stops[index] += length
+
+
+@compile_inline_kernel
+def _write_tile(
+    fields: Any,
+    row_offsets: Any,
+    number_offsets: Any,
+    first: int,
+    keys: Any,
+    values: Any,
+    scratch: Any,
+    twins: Any,
+    output: Entries,
+) -> None:
+    start = 0
+    for row in range(first, min(first + TILE_ROW_COUNT, len(row_offsets) - 1)):
+        _prefetch_fields(fields, row + TILE_ROW_COUNT)
+        stop = start + row_offsets[row + 1] - row_offsets[row]
+        row_keys, row_values = keys[start:stop], values[start:stop]
+        numbers = row_values[: number_offsets[row + 1] - number_offsets[row]]
+        if len(row_keys) > MAX_COUNTED_LENGTH or not _write_distinct_row(
+            row_keys, numbers, row, scratch[0], twins, output
+        ):
+            for entry in range(len(row_keys)):
+                key = row_keys[entry]
+                row_values[entry] = row_values[entry] if VALUED <= key < MISSING else key < 0
+                row_keys[entry] = key & INDEX_MASK
+            merge_row(row_keys, row_values, row, scratch, output)
+        start = stop + LANE_COUNT
+
+
 @compile_lazy_kernel
 def _merge_tiles(
     fields: NDArray[np.int64],
@@ -141,7 +214,7 @@ def _merge_tiles(
     modulus: int,
     output: Entries,
 ) -> None:
-    """A field is the addresses of its arrays, and whether it has flags and one entry in each row.
+    """A field is the addresses of its arrays, and whether it has flags, scalars and one key.
 
     row_offsets is the sum of the offsets of all fields, and number_offsets of those with numbers.
     """
@@ -149,43 +222,14 @@ def _merge_tiles(
     capacity = min(row_offsets[-1], TILE_ROW_COUNT * max_length) + TILE_ROW_COUNT * LANE_COUNT
     keys, field_keys = np.empty(capacity, np.int32), np.empty(capacity, np.int32)
     values, twins = np.empty(capacity), np.empty(max_length, np.int32)
-    starts, stops = np.empty(TILE_ROW_COUNT, np.int64), np.empty(TILE_ROW_COUNT, uint64)
+    stops = np.empty(TILE_ROW_COUNT + 1, uint64)
     for first in range(0, row_count, TILE_ROW_COUNT):
         count = min(TILE_ROW_COUNT, row_count - first)
-        for row in range(count):
-            stops[row] = starts[row] = (
-                row_offsets[first + row] - row_offsets[first] + row * LANE_COUNT
-            )
-        keys[: row_offsets[first + count] - row_offsets[first] + count * LANE_COUNT] = MISSING
-        shift = uint64(0)  # The number of fields with one entry in each row, which stops omits.
-        for field in fields:
-            offsets = create_pointer(field[0] + 8 * first, np.int64)
-            numbers = create_pointer(field[2] + 8 * offsets[0], np.float64)
-            entry_count = uint64(offsets[count] - offsets[0])
-            _compute_sort_keys(field, offsets[0], entry_count, uint64(modulus), field_keys)
-            if field[4]:
-                for row in range(entry_count):
-                    keys[stops[row] + shift] = field_keys[row]
-                for row in range(uint64(0) if field[3] else entry_count):
-                    values[stops[row] + shift] = numbers[row]
-                shift += uint64(1)
-                continue
-            for row in range(count):
-                for entry in range(
-                    uint64(offsets[row] - offsets[0]), uint64(offsets[row + 1] - offsets[0])
-                ):
-                    keys[stops[row] + shift] = field_keys[entry]
-                    values[stops[row] + shift] = 1 if field[3] else numbers[entry]
-                    stops[row] += uint64(1)
-        for row in range(first, first + count):
-            start, length = starts[row - first], row_offsets[row + 1] - row_offsets[row]
-            number_count = number_offsets[row + 1] - number_offsets[row]
-            row_keys, row_values = keys[start : start + length], values[start : start + length]
-            if length > MAX_COUNTED_LENGTH or not _write_distinct_row(
-                row_keys, row_values[:number_count], row, scratch[0], twins, output
-            ):
-                for entry in range(length):
-                    key = row_keys[entry]
-                    row_values[entry] = row_values[entry] if VALUED <= key < MISSING else key < 0
-                    row_keys[entry] = key & INDEX_MASK
-                merge_row(row_keys, row_values, row, scratch, output)
+        for row in range(count + 1):
+            stops[row] = row_offsets[first + row] - row_offsets[first] + row * LANE_COUNT
+        for entry in range(stops[count]):
+            keys[entry] = MISSING
+        _transpose_tile(fields, first, stops[:count], uint64(modulus), field_keys, keys, values)
+        _write_tile(
+            fields, row_offsets, number_offsets, first, keys, values, scratch, twins, output
+        )

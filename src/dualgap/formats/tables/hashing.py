@@ -11,11 +11,13 @@ from xxhash import xxh64_intdigest
 
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.formats.tables.arrow_types import (
+    TEXT_TYPES,
     decode_cells,
+    exclude_nulls,
     get_container,
     split_container,
-    view_buffer,
     view_contents,
+    view_values,
 )
 from dualgap.formats.tables.category_bytes import encode_cells, get_scalar_type
 from dualgap.formats.tables.cells import (
@@ -32,6 +34,7 @@ from dualgap.formats.tables.hashing_kernels import (
     hash_cells,
     hash_integers,
 )
+from dualgap.formats.tables.plain_integers import convert_integers, has_plain_integers
 from dualgap.formats.tables.python_cells import INTEGER_TYPES, list_features, validate_cross_size
 from dualgap.formats.text import quote_text
 from dualgap.migrations.hashing.tables import hash_legacy_columns
@@ -131,11 +134,8 @@ def _hash_column(
         else:
             if scalar_type != "number":
                 return Field(offsets, *hash_categories(cells, name, scalar_type, keys))
-            keys = keys.repeat(len(cells)) if len(keys) == 1 else keys
-            if cells.null_count == len(cells):
-                return Field(offsets, keys, np.zeros(len(keys)))
-            numbers = convert_numbers(cells, name, has_decimal_comma)
-            return Field(offsets, keys, np.where(np.isnan(numbers), 0, numbers))
+            keys = np.broadcast_to(keys, len(cells))
+            return Field(offsets, keys, _convert_values(cells, name, has_decimal_comma))
     except InvalidRowError as error:  # Its row_index counts elements.
         raise InvalidRowError(str(error), find_row(offsets, error.row_index)) from None
     return _hash_objects(ObjectColumn(column.to_pylist()), name, column_type, key)  # JSON or nulls.
@@ -146,33 +146,34 @@ def _has_typed_value(cells: Any) -> bool:
     return not is_text and cells.is_null(nan_is_null=True).false_count > 0
 
 
+def _convert_values(cells: Any, name: str, has_decimal_comma: bool) -> NDArray[np.float64]:
+    """Return 0 for a missing cell."""
+    if cells.null_count == len(cells):
+        return np.zeros(len(cells))
+    if (numbers := convert_integers(cells)) is not None:
+        return exclude_nulls(numbers, cells)
+    numbers = convert_numbers(cells, name, has_decimal_comma)
+    return np.where(np.isnan(numbers), 0, numbers)
+
+
 def hash_categories(cells: Any, name: str, scalar_type: str, seeds: Keys) -> tuple[Keys, Flags]:
     """Return the key of each cell, and whether it is present. One seed may stand for all cells."""
-    if (
-        pa.types.is_dictionary(cells.type)
-        and len(seeds) == 1
-        and 0 < len(cells.dictionary) < len(cells)
-    ):
+    is_encoded = pa.types.is_dictionary(cells.type) and 0 < len(cells.dictionary) < len(cells)
+    if is_encoded and len(seeds) == 1:
         with contextlib.suppress(InvalidInputError):  # No row may have the invalid value.
             keys, is_present = hash_categories(cells.dictionary, name, scalar_type, seeds)
-            positions = cells.indices.fill_null(0).to_numpy().astype(np.intp, copy=False)
-            return keys.take(positions), _exclude_nulls(is_present.take(positions), cells.indices)
+            positions = exclude_nulls(view_values(cells.indices).astype(np.intp), cells.indices)
+            is_present = np.ones(len(cells), bool) if is_present.all() else is_present[positions]
+            return keys.take(positions), exclude_nulls(is_present, cells.indices)
     if pa.types.is_signed_integer(cells.type) and scalar_type in INTEGER_TYPES:
         cells = cells if cells.type == pa.int64() else cells.cast(pa.int64())
-        numbers = view_buffer(cells, 1, np.int64)[cells.offset : cells.offset + len(cells)]
-        return hash_integers(numbers, seeds), _exclude_nulls(np.ones(len(cells), bool), cells)
-    cells = encode_cells(cells, name, scalar_type)
-    keys, is_present = hash_cells(*view_contents(cells), seeds)
-    return keys, _exclude_nulls(is_present, cells)
-
-
-def _exclude_nulls(is_present: Flags, cells: Any) -> Flags:
-    if cells.null_count:
-        bits = np.unpackbits(
-            view_buffer(cells, 0, np.uint8), None, cells.offset + len(cells), "little"
-        )
-        is_present &= bits[cells.offset :].view(bool)
-    return is_present
+        keys, is_present = hash_integers(view_values(cells), seeds), np.ones(len(cells), bool)
+    else:
+        is_verbatim = scalar_type == "string" and cells.type in TEXT_TYPES
+        if not (is_verbatim or (scalar_type in INTEGER_TYPES and has_plain_integers(cells))):
+            cells = encode_cells(cells, name, scalar_type)
+        keys, is_present = hash_cells(*view_contents(cells), seeds)
+    return keys, exclude_nulls(is_present, cells)
 
 
 def _hash_objects(column: ObjectColumn, name: str, column_type: str, key: int) -> Field:

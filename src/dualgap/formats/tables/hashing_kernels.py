@@ -7,10 +7,12 @@ bytes of a word into one load.
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from numpy import uint64
 from numpy.typing import NDArray
 
 from dualgap.formats.tables.field_merging import merge_fields
+from dualgap.formats.tables.plain_integers import convert_integers
 from dualgap.runtime.intrinsics import (
     cast_to_bits,
     cast_to_float,
@@ -125,7 +127,9 @@ def _parse_uuid(content: NDArray[np.uint8], start: Any, uuid: NDArray[np.uint8])
 
 
 @compile_lazy_kernel
-def hash_cells(offsets: Offsets, content: NDArray[np.uint8], seeds: Keys) -> tuple[Keys, Flags]:
+def hash_cells(
+    offsets: NDArray[Any], content: NDArray[np.uint8], seeds: Keys
+) -> tuple[Keys, Flags]:
     r"""Return each cell's hash, and False for an empty cell and \N, which hash alike.
 
     seeds has one element for each cell, or one for all.
@@ -231,6 +235,8 @@ def compute_signed_log1p(numbers: NDArray[np.float64]) -> NDArray[np.float64]:
 def load_hashing_kernels() -> None:
     offsets, content = np.frombuffer(bytes(8), np.int64), np.frombuffer(b"", np.uint8)
     keys = hash_cells(offsets, content, np.empty(0, uint64))[0]
+    hash_cells(offsets.view(np.int32)[:1], content, keys)
+    convert_integers(pa.nulls(1, pa.binary()))
     hash_integers(offsets[:0], keys)
     cross_keys(offsets.copy(), keys, offsets.copy(), keys, 0)
     compute_signed_log1p(np.empty(0))
