@@ -19,7 +19,7 @@ from dualgap.runtime.intrinsics import (
     call_llvm,
     get_array_address,
 )
-from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel, compile_lazy_kernel
+from dualgap.runtime.kernels import compile_inline_kernel, compile_lazy_kernel
 
 LANE_COUNT = 16
 MAX_COUNTED_LENGTH = 1024  # A longer row is sorted, because counting takes quadratic time.
@@ -77,19 +77,30 @@ def _define_count(operator: str) -> Any:
 count_smaller, count_equal = _define_count("<"), _define_count("==")
 
 
-@compile_kernel(_nrt=True)  # It allocates, unlike the caller from which it would inherit this.
-def _rank_by_sorting(indices: NDArray[np.int32], ranks: NDArray[np.int32]) -> None:
-    order, rank = np.argsort(indices, kind="mergesort"), 0
-    for position in range(len(order)):
-        rank = rank if indices[order[position]] == indices[order[rank]] else position
-        ranks[order[position]] = rank
-
-
-@compile_kernel()
-def create_scratch(max_length: int) -> Any:
-    """Return the ranks, and the indices and sums by rank, for rows of up to max_length entries."""
+def create_scratch(max_length: int) -> tuple[NDArray[Any], ...]:
+    """Return the ranks, the indices and sums by rank, and the order, for rows up to max_length."""
     size = max_length + LANE_COUNT
-    return np.empty(size, np.int32), np.full(size, -1, np.int32), np.zeros(size)
+    ranks, order = np.empty(size, np.int32), np.empty(size, np.int64)
+    return ranks, np.full(size, -1, np.int32), np.zeros(size), order
+
+
+@compile_inline_kernel
+def _rank_by_sorting(indices: NDArray[np.int32], order: Any, ranks: NDArray[np.int32]) -> None:
+    """This is Shellsort, because np.argsort takes 5 s to compile."""
+    for entry in range(len(indices)):
+        order[entry] = np.int64(indices[entry]) << 32 | entry
+    gap, rank = len(indices), 0
+    while gap > 1:
+        gap = gap * 5 // 11 | 1
+        for entry in range(gap, len(indices)):
+            key, position = order[entry], entry
+            while position >= gap and order[position - gap] > key:
+                order[position] = order[position - gap]
+                position -= gap
+            order[position] = key
+    for position in range(len(indices)):
+        rank = rank if order[position] >> 32 == order[rank] >> 32 else position
+        ranks[order[position] & 0xFFFFFFFF] = rank
 
 
 @compile_inline_kernel
@@ -99,10 +110,10 @@ def merge_row(indices: Any, values: Any, row: int, scratch: Any, output: Entries
     LANE_COUNT - 1 elements after indices must be readable. An entry's rank is the number of smaller
     indices, which takes no branches, and equal indices share one.
     """
-    ranks, sorted_indices, sums = scratch
+    ranks, sorted_indices, sums, order = scratch
     length, address = len(indices), get_array_address(indices)
     if length > MAX_COUNTED_LENGTH:
-        _rank_by_sorting(indices, ranks)
+        _rank_by_sorting(indices, order, ranks)
     else:
         for start in range(0, 4 * length, 4 * LANE_COUNT):
             count_smaller(get_array_address(ranks) + start, address + start, address, length)
@@ -129,11 +140,11 @@ def merge_rows(
     offsets: NDArray[np.int64],
     indices: NDArray[np.int32],
     values: Any,
-    max_length: int,
+    scratch: Any,
     output: Entries,
 ) -> int:
     """Write CSR arrays to output, and return the number of duplicate entries."""
-    scratch, padded = create_scratch(max_length), np.empty(max_length + LANE_COUNT, np.int32)
+    padded = np.empty(len(scratch[0]), np.int32)
     duplicate_count = 0
     for row in range(len(offsets) - 1):
         start, stop = uint64(offsets[row]), uint64(offsets[row + 1])

@@ -113,10 +113,10 @@ def _validate_range(name: str, numbers: NDArray[Any], minimum: float, maximum: f
 def _merge_entries(
     offsets: NDArray[np.int64], indices: NDArray[np.int32], values: NDArray[Any], max_length: int
 ) -> tuple["Entries", int]:
-    from dualgap.rows.entry_kernels import Entries, merge_rows  # Imports Numba.
+    from dualgap.rows.entry_kernels import Entries, create_scratch, merge_rows  # Imports Numba.
 
     entries = Entries.allocate(len(offsets) - 1, len(indices))
-    return entries, merge_rows(offsets, indices, values, max_length, entries)
+    return entries, merge_rows(offsets, indices, values, create_scratch(max_length), entries)
 
 
 def merge_entries(rows: Rows) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:

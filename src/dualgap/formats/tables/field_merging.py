@@ -61,7 +61,7 @@ def merge_fields(fields: Sequence[Field], row_count: int, modulus: int) -> Entri
     row_offsets = number_offsets + flag_offsets
     max_length, entries = find_max_length(row_offsets), Entries.allocate(row_count, row_offsets[-1])
     table = np.array(descriptors, np.int64).reshape(-1, 6)
-    _merge_tiles(table, row_offsets, number_offsets, max_length, modulus, entries)
+    _merge_tiles(table, row_offsets, number_offsets, create_scratch(max_length), modulus, entries)
     return entries
 
 
@@ -210,7 +210,7 @@ def _merge_tiles(
     fields: NDArray[np.int64],
     row_offsets: NDArray[np.int64],
     number_offsets: NDArray[np.int64],
-    max_length: int,
+    scratch: Any,
     modulus: int,
     output: Entries,
 ) -> None:
@@ -218,7 +218,7 @@ def _merge_tiles(
 
     row_offsets is the sum of the offsets of all fields, and number_offsets of those with numbers.
     """
-    row_count, scratch = len(row_offsets) - 1, create_scratch(max_length)
+    row_count, max_length = len(row_offsets) - 1, len(scratch[0])
     capacity = min(row_offsets[-1], TILE_ROW_COUNT * max_length) + TILE_ROW_COUNT * LANE_COUNT
     keys, field_keys = np.empty(capacity, np.int32), np.empty(capacity, np.int32)
     values, twins = np.empty(capacity), np.empty(max_length, np.int32)

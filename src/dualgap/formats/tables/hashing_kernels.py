@@ -140,7 +140,9 @@ def hash_cells(
         start, stop = uint64(offsets[cell]), uint64(offsets[cell + uint64(1)])
         seed = seeds[cell * seed_step]
         if stop - start == uint64(UUID_TEXT_LENGTH) and _parse_uuid(content, start, uuid):
-            keys[cell], is_present[cell] = _hash_bytes(uuid, uint64(0), uint64(16), seed), True
+            state = _add_word(seed + PRIME_5 + uint64(16), _read_word(uuid, 0))
+            state = _add_word(state, _read_word(uuid, 8))
+            keys[cell], is_present[cell] = _finalize_state(state), True
             continue
         if (
             stop - start == uint64(2)
