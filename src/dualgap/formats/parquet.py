@@ -64,7 +64,7 @@ from dualgap.schema.specification import (
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
 VECTOR_FIELDS = ["type", "size", "indices", "values"]
 COLUMN_COUNT_KEY = b"column_count"
-BATCH_VALUE_COUNT = 2**20
+BATCH_VALUE_COUNT = 2**22
 MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
 READ_BUFFER_BYTE_COUNT = 2**20
 SIGNATURE = b"PAR1"
@@ -72,7 +72,10 @@ SIGNATURE = b"PAR1"
 TRAILER_BYTE_COUNT = 9
 # Each choice of label and weight columns costs one more hash of the file.
 MAX_ALTERNATIVE_COUNT = 64
+MIN_ENCODED_ROW_COUNT, MAX_ENCODED_CELL_BYTES = 2**17, 4
 SAMPLE_ROW_COUNT = 1000
+# The reader of each part parses the whole footer, and may scan columns of floats for their roles.
+MIN_PART_ROW_COUNT, MAX_PART_COUNT = 2**19, 64
 
 
 def open_parquet_source(request: ReadRequest) -> Source:
@@ -102,7 +105,12 @@ def open_parquet_source(request: ReadRequest) -> Source:
 
 
 @contextlib.contextmanager
-def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0) -> Iterator[Any]:
+def _open_file(
+    request: ReadRequest,
+    metadata: Any = None,
+    buffer_size: int = 0,
+    encoded_names: Sequence[str] = (),
+) -> Iterator[Any]:
     """A ParquetFile is not shared between threads. A buffer_size of 0 reads whole columns."""
     path = request.path
     is_remote = isinstance(path, RemotePath)
@@ -112,6 +120,7 @@ def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0)
             stream,
             metadata=metadata,
             buffer_size=buffer_size,
+            read_dictionary=encoded_names or None,
             pre_buffer=is_remote and not buffer_size,
             page_checksum_verification=True,
             # Spark writes microseconds. Nanoseconds overflow for dates such as 9999-12-31.
@@ -121,6 +130,7 @@ def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0)
 
 class ParquetSource(Source):
     _used_names: list[str]
+    _encoded_names: Sequence[str] = ()  # The columns that are read as dictionaries.
 
     def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request)
@@ -135,13 +145,30 @@ class ParquetSource(Source):
         groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))
         return int(self._metadata.num_rows or sum(group.num_rows for group in groups))
 
+    def list_part_bounds(self) -> Sequence[int]:
+        """A part is the fewest consecutive row groups that have enough rows."""
+        min_row_count = max(MIN_PART_ROW_COUNT, self.estimate_row_count() / MAX_PART_COUNT)
+        bounds, row_count = [0], 0
+        for index in range(self._metadata.num_row_groups):
+            if row_count >= min_row_count:
+                bounds.append(index)
+                row_count = 0
+            row_count += self._metadata.row_group(index).num_rows
+        return [*bounds, self._metadata.num_row_groups]
+
+    def count_earlier_positions(self) -> int:
+        indices = range(self.part.start if self.part else 0)
+        return sum(self._metadata.row_group(index).num_rows for index in indices)
+
     def read_chunks(self) -> Chunks:
         metadata = self._metadata
         names = [self._fields[name].name for name in self._used_names]
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
         _require_row_count(sum(group.num_rows for group in groups), self.estimate_row_count())
-        self._refuse_concatenation(groups)
-        for indices, value_count in _merge_row_groups(groups):
+        part = self.part or range(len(groups))
+        if part.start == 0:
+            self._refuse_concatenation(groups)
+        for indices, value_count in _merge_row_groups(groups, part):
             if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
                 yield self._create_chunk(functools.partial(self._read_groups, indices, names))
                 continue
@@ -149,7 +176,9 @@ class ParquetSource(Source):
             group = groups[indices[0]]
             batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // value_count
             row_count = 0
-            with _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
+            with _open_file(
+                self.request, metadata, READ_BUFFER_BYTE_COUNT, self._encoded_names
+            ) as file:
                 for batch in file.iter_batches(batch_size, indices, names):
                     row_count += batch.num_rows
                     yield self._create_chunk(functools.partial(pa.table, batch))
@@ -189,7 +218,7 @@ class ParquetSource(Source):
                 yield batch[0]
 
     def _read_groups(self, indices: list[int], names: list[str]) -> Any:
-        with _open_file(self.request, self._metadata) as file:
+        with _open_file(self.request, self._metadata, 0, self._encoded_names) as file:
             table = file.read_row_groups(indices, names, use_threads=False)
         groups = map(self._metadata.row_group, indices)
         _require_row_count(table.num_rows, sum(group.num_rows for group in groups))
@@ -251,7 +280,31 @@ class TableParquetSource(TableSource, ParquetSource):
 
     def read_chunks(self) -> Chunks:
         self.check_roles()
+        self._encoded_names = self._find_repetitive_columns()
         yield from super().read_chunks()
+
+    def _find_repetitive_columns(self) -> list[str]:
+        """Return the string columns whose first row group has a small dictionary.
+
+        Each of their values is decoded and hashed once. A large dictionary would double the time.
+        """
+        metadata, types = self._metadata, self.specification.get_column_types()
+        fields = [self._fields[name] for name in self._used_names if types.get(name) == "string"]
+        names = [field.name for field in fields if field.type in (pa.string(), pa.large_string())]
+        if not names or metadata.num_rows < MIN_ENCODED_ROW_COUNT:
+            return []
+        with _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
+            # This raises for corrupt metadata, for which column() would abort the process.
+            if not next(file.iter_batches(1, [0], names, False), None):
+                return []
+        indices = [
+            i for i in range(metadata.num_columns) if metadata.schema.column(i).path in names
+        ]
+        return [
+            column.path_in_schema
+            for column in map(metadata.row_group(0).column, indices)
+            if column.total_uncompressed_size < MAX_ENCODED_CELL_BYTES * column.num_values
+        ]
 
     def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
         fields = (self._flatten_column(self._fields[name], columns[name]) for name in columns)
@@ -505,10 +558,10 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         )
 
 
-def _merge_row_groups(groups: list[Any]) -> Iterator[tuple[list[int], int]]:
+def _merge_row_groups(groups: list[Any], part: range) -> Iterator[tuple[list[int], int]]:
     """Yield consecutive indices and their value count. Small tasks would contend for the GIL."""
     indices, total_count = list[int](), 0
-    for index, group in enumerate(groups):
+    for index, group in enumerate(groups[part.start : part.stop], part.start):
         # An estimate, because group.column() aborts the process if the metadata is corrupt.
         value_count = max(group.num_rows * group.num_columns, group.total_byte_size // 2)
         if indices and total_count + value_count > MAX_WHOLE_GROUP_VALUE_COUNT:

@@ -19,9 +19,11 @@ from numpy.typing import NDArray
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.formats.csv.escaping import QUOTE, Quoting, has_quoting
 from dualgap.formats.csv.layout import detect_layout, is_number, split_records
+from dualgap.formats.csv.plain_cells import split_plain_cells
 from dualgap.formats.csv.stray_quotes import refuse_joined_rows
 from dualgap.formats.invalid_rows import convert_chunk
 from dualgap.formats.source import Batch, Chunks, ReadRequest
+from dualgap.formats.tables.arrow_types import view_contents
 from dualgap.formats.tables.cells import (
     combine_chunks,
     convert_required_numbers,
@@ -30,8 +32,10 @@ from dualgap.formats.tables.cells import (
 )
 from dualgap.formats.tables.columns import ROLE_ADVICE, list_crossed_columns
 from dualgap.formats.tables.kinds import is_fractional
+from dualgap.formats.tables.plain_integers import has_plain_integers
 from dualgap.formats.tables.table_source import TableSource
 from dualgap.formats.text import (
+    TextSource,
     count_line_ends,
     create_text_chunk,
     estimate_line_count,
@@ -51,9 +55,7 @@ HEADER_PADDING = ' \t"\N{BYTE ORDER MARK}'
 TOTAL_TITLE = re.compile(r"(grand )?(totals?|sum):?", re.IGNORECASE)
 
 
-class DelimitedSource(TableSource):
-    position_unit = "line"
-
+class DelimitedSource(TextSource, TableSource):
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
         self._layout = detect_layout(request)
@@ -105,6 +107,8 @@ class DelimitedSource(TableSource):
                         continue
                     empty_names.discard(name)
                 for item in types.copy():
+                    if item == "integer" and has_plain_integers(cells):
+                        continue
                     if pc.match_substring_regex(cells, CELL_PATTERNS[item]).false_count:
                         types.discard(item)
             return no_rows
@@ -129,6 +133,10 @@ class DelimitedSource(TableSource):
     def estimate_row_count(self) -> int:
         return max(0, estimate_line_count(self.request.path) - self._layout.skipped_line_count)
 
+    def list_part_bounds(self) -> Sequence[int]:
+        """With quoting, only the earlier text shows whether a line ending ends a row."""
+        return () if has_quoting(self._layout.delimiter) else super().list_part_bounds()
+
     def read_chunks(self) -> Chunks:
         self._validate_skipped_lines()
         yield from self._create_chunks(functools.partial(self._convert_cells, self.check_roles()))
@@ -137,7 +145,7 @@ class DelimitedSource(TableSource):
         parse = functools.partial(self._parse_chunk, convert)
         start = self._layout.skipped_byte_count
         for text in read_text_parts(self, CHUNK_BYTE_COUNT, start, self._quoting.find_end):
-            if QUOTE in np.frombuffer(text, np.uint8):
+            if QUOTE in text.obj:  # type: ignore[operator]
                 text = memoryview(self._quoting.convert_escapes(bytes(text)))
             yield create_text_chunk(text, parse, self._list_row_starts)
 
@@ -173,7 +181,7 @@ class DelimitedSource(TableSource):
 
     def _convert_cells(self, unconfirmed_columns: list[str], columns: Mapping[str, Any]) -> Batch:
         for name, column_type in self.specification.get_column_types().items():
-            if name in columns and column_type != "number":
+            if name in columns and column_type != "number" and not _is_ascii(columns[name]):
                 require_utf8(columns[name], name)
         batch = self.convert_columns(columns, self._layout.delimiter == ";")
         for name in columns.keys() & unconfirmed_columns:
@@ -185,12 +193,15 @@ class DelimitedSource(TableSource):
     ) -> Batch:
         delimiter = self._layout.delimiter
         text = np.frombuffer(chunk, np.uint8)
-        has_quotes = QUOTE in text
-        if has_quotes:
-            self._refuse_joined_rows(chunk)
-        arrays = self._split_cells(chunk, has_quotes and has_quoting(delimiter))
-        if has_quotes and not has_quoting(delimiter):
-            arrays = [_remove_quotes(cells) for cells in arrays]
+        if arrays := split_plain_cells(text, delimiter, len(self._layout.stored_names)):
+            line_count = len(arrays[0])
+        else:
+            line_count, has_quotes = count_line_ends(text), QUOTE in text
+            if has_quotes:
+                self._refuse_joined_rows(chunk)
+            arrays = self._split_cells(chunk, has_quotes and has_quoting(delimiter))
+            if has_quotes and not has_quoting(delimiter):
+                arrays = [_remove_quotes(cells) for cells in arrays]
         row_indices = np.arange(len(arrays[0]))
         if self._skips_blank_rows and (is_blank := _match_rows(arrays, _is_blank)).any():
             arrays = [cells.filter(~is_blank) for cells in arrays]
@@ -211,7 +222,7 @@ class DelimitedSource(TableSource):
             record = next(itertools.islice(records, int(row_indices[error.row_index]), None), None)
             line = record.start_line if record else error.row_index
             raise InvalidRowError(str(error), line) from None
-        return dataclasses.replace(batch, position_count=count_line_ends(text))
+        return dataclasses.replace(batch, position_count=line_count)
 
     def _split_cells(self, chunk: memoryview, is_quoted: bool) -> list[Any]:
         """Return one binary array per column, with null for an empty cell."""
@@ -260,7 +271,13 @@ def _choose_block_size(chunk: memoryview) -> int:
     return size
 
 
+def _is_ascii(cells: Any) -> bool:
+    return bool(view_contents(cells)[1].max(initial=0) < 0x80)
+
+
 def _refuse_fractions(cells: Any, name: str) -> None:
+    if has_plain_integers(cells):
+        return
     content = (cells.buffers()[2] or pa.py_buffer(b"")).to_pybytes()
     if any(mark in content for mark in (b".", b",", b"e-", b"E-")):
         texts = convert_text(cells.unique(), name).drop_null().to_pylist()
