@@ -30,9 +30,9 @@ from dualgap.solver.local.block_scanner import (
 )
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock
 from dualgap.solver.local.feature_space import FeatureSpace
-from dualgap.solver.local.model import encode_statistics
 from dualgap.solver.local.numbering import move_rows
 from dualgap.solver.local.scans import Limbs
+from dualgap.solver.local.shard_features import encode_statistics
 from dualgap.solver.parameters import ColumnSummary, ShardStep, StepKind
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import (

@@ -8,7 +8,13 @@ from typing import Any
 
 import numpy as np
 
-from dualgap.rows.packed.arrays import copy_with_checksum, read_width, unpack_array, unpack_numbers
+from dualgap.rows.packed.arrays import (
+    copy_with_checksum,
+    find_array_end,
+    read_width,
+    unpack_array,
+    unpack_numbers,
+)
 from dualgap.rows.packed.layout import (
     HEADER_SIZE,
     LIST_COUNT,
@@ -85,6 +91,52 @@ def decode_chunk(table: BlockTable, visits: Visits, start: int, chunk: Chunk) ->
     return start
 
 
+@compile_kernel(_nrt=False)
+def list_uncoded_items(
+    table: BlockTable, visits: Visits, start: int, chunk: Chunk
+) -> tuple[int, int, int]:
+    """Like decode_chunk, but only fill shared with the uncoded features, and valued with the
+    targets of the valued items. Both can have dense features. Also return the length of each."""
+    counts, shared_count, valued_count = chunk.buffers.counts, 0, 0
+    max_count = len(chunk.shared) - MAX_LOOKAHEAD - chunk.buffers.entry_capacity
+    while start < len(visits.tiles) and max(shared_count, valued_count) <= max_count:
+        _prefetch_tiles(table, visits, start)
+        tile, start = visits.tiles[start], start + 1
+        block, count = table.blocks[np.uint64(tile >> TILE_SHIFT)], 0
+        position, end = _copy_tile(table, tile, chunk)
+        size = min(TILE_ROW_COUNT, block.row_count - TILE_ROW_COUNT * (tile & TILE_MASK))
+        for kind in range(LIST_COUNT):
+            if position < end:
+                position, count = unpack_array(position, get_array_address(counts), size, 0), 0
+                for row in range(size):
+                    count += counts[0, row]
+            if not (
+                position < end
+                and count <= table.max_tile_nonzero_count
+                and read_width(position) <= MAX_WIDTH - (kind != VALUED)
+            ):
+                chunk.status[CORRUPT_BLOCK] = 1 + (tile >> TILE_SHIFT)
+                return len(visits.tiles), 0, 0
+            if kind >= UNCODED:
+                items = chunk.shared if kind == UNCODED else chunk.valued
+                first = shared_count if kind == UNCODED else valued_count
+                unpack_array(position, get_array_address(items) + 4 * first, count, 0)
+            shared_count += count * (kind == UNCODED)
+            position = find_array_end(position, count)
+        for entry in range(valued_count, valued_count + count):
+            chunk.valued[entry] = _find_valued_target(table, block, chunk.valued[entry] + 0)
+        valued_count += count
+    return start, shared_count, valued_count
+
+
+@compile_inline_subroutine
+def _find_valued_target(table: BlockTable, block: Any, item: int) -> int:
+    if item & 1:
+        return _find_target(table, item >> 1) if block.has_uncoded_dense else SHARED + (item >> 1)
+    index = block.column_start + block.column_count + min(item >> 1, block.target_count - 1)
+    return _to_int64(table.targets[np.uint64(index)])  # type: ignore[no-any-return]
+
+
 @compile_inline_subroutine
 def _locate_offsets(table: BlockTable, tile: int) -> Any:
     address = table.blocks[np.uint64(tile >> TILE_SHIFT)].address
@@ -108,18 +160,28 @@ def _prefetch_tiles(table: BlockTable, visits: Visits, index: int) -> None:
 
 
 @compile_inline_subroutine
-def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: int) -> int:
-    """Append the tile's rows to the first rows of chunk. Return their total, or -1."""
-    block, index = table.blocks[np.uint64(tile >> TILE_SHIFT)], tile & TILE_MASK
-    offsets, content = load_word(_locate_offsets(table, tile)), chunk.buffers.content
+def _copy_tile(table: BlockTable, tile: int, chunk: Chunk) -> tuple[int, int]:
+    """Return the address and the end of a private copy, which is empty if the tile is corrupt."""
+    block, content = table.blocks[np.uint64(tile >> TILE_SHIFT)], chunk.buffers.content
+    offsets = load_word(_locate_offsets(table, tile))
     start, stop = offsets & 2**32 - 1, offsets >> 32
     word_count, position = (stop - start >> 3) - 1, get_array_address(content)
     if not (0 < word_count <= len(content) // 2 and stop <= block.byte_count):
-        return -1
-    source, seed = block.address + start, _to_int64(block.seed) + index
+        return 0, 0
+    source, seed = block.address + start, _to_int64(block.seed) + (tile & TILE_MASK)
     if copy_with_checksum(position, source + 8, word_count, seed) != load_word(source):
+        return 0, 0
+    return position, position + 8 * word_count
+
+
+@compile_inline_subroutine
+def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: int) -> int:
+    """Append the tile's rows to the first rows of chunk. Return their total, or -1."""
+    block, index = table.blocks[np.uint64(tile >> TILE_SHIFT)], tile & TILE_MASK
+    position, end = _copy_tile(table, tile, chunk)
+    if position >= end:
         return -1
-    end, first_row = position + 8 * word_count, TILE_ROW_COUNT * index
+    first_row = TILE_ROW_COUNT * index
     size = min(TILE_ROW_COUNT, block.row_count - first_row)
     position, starts, has_exceptions = _unpack_lists(table, block, position, end, size, chunk)
     column_count = _unpack_fields(table, block, position, end, starts[-1], size, chunk, first)

@@ -5,42 +5,33 @@ records and sums. Every sparse feature has a rank in the numbering, and one with
 1 also has a slot, for its longer sums. Blocks are read only when a numbering is needed.
 """
 
-import itertools
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import closing
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.rows.packed.dictionary import Dictionary
-from dualgap.rows.packed.layout import TILE_ROW_COUNT
-from dualgap.runtime.kernels import compile_kernel, compile_subroutine
+from dualgap.runtime.kernels import compile_subroutine
 from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import (
     SHARED,
     TARGET_MASK,
-    TILE_SHIFT,
     BlockSelection,
     BlockTable,
     PackedBlock,
     Targets,
     create_table,
-    list_tiles,
 )
 from dualgap.solver.local.chunks import (
     HAS_UNKNOWN_FEATURE,
-    PRIVATE_ENDS,
     ROW_COUNT,
     SHARED_ENDS,
     VALUED_ENDS,
     Chunk,
-    Visits,
-    check_chunk,
-    create_chunk,
 )
-from dualgap.solver.local.decoder import decode_chunk
+from dualgap.solver.local.marking import TableRows, count_tiles, mark_features
 from dualgap.solver.local.numbering import (
     EMPTY_NUMBERING,
     LOOKAHEAD,
@@ -54,18 +45,13 @@ from dualgap.solver.local.numbering import (
     prefetch_word,
     replace_by_ranks,
 )
-from dualgap.solver.local.windows import stream_parts
 
 # An addition to a record that another core has used costs 20 times as much as one to a copy.
 MAX_PRIVATE_COUNT = 2**18
 # A private feature is spread if it occurs in this many tiles for each thread of a pass.
 _TILES_PER_THREAD = 16
-# The tiles are counted in up to every eighth call, but in at least this many tiles.
-_MAX_SAMPLE_STRIDE, _MIN_SAMPLE_TILE_COUNT = 8, 2**16
 # Features keep their ranks when their rows leave, until those are this fraction of the others.
 _MAX_REMOVED_FRACTION = 0.25
-# A chunk that Python decodes repays the call, and still fits in the cache.
-LARGE_CHUNK_TILE_COUNT = 256
 StoreWeights = Callable[[Indices | slice, Floats], bool]
 
 
@@ -109,12 +95,13 @@ class FeatureSpace:
         self.private_ranks = self.private_slots = np.zeros(1, np.uint32)
         self._private_numbering, self._private_numbers = EMPTY_NUMBERING, np.zeros(1, np.uint32)
         self.slot_ranks, self._special_bits = np.zeros(0, np.uint32), np.zeros(1, np.uint8)
-        self._tile_counts, self._is_valued = np.zeros(1, np.uint32), np.zeros(1, bool)
+        self._tile_counts = np.zeros(1, np.uint32)
         self._targets = Targets(self.dense_features)
         self._spread_targets: dict[int, Targets] = {}
         self._tables: dict[int, tuple[list[BlockSelection], BlockTable]] = {}
         self._digests: set[str] = set()
-        self._unnumbered, self._removed_nonzero_count = set(self.blocks), 0
+        self._unnumbered, self._uncounted = set(self.blocks), set[int]()
+        self._removed_nonzero_count = 0
         self.reset_count += 1
 
     def add_blocks(self, blocks: Mapping[int, PackedBlock]) -> None:
@@ -127,6 +114,7 @@ class FeatureSpace:
             nonzero_count = self.blocks.pop(key).header.nonzero_count
             self._removed_nonzero_count += nonzero_count * (key not in self._unnumbered)
             self._unnumbered.discard(key)
+            self._uncounted.discard(key)
         self._tables.clear()
 
     def update_numberings(self, keeps_features: bool = False) -> None:
@@ -137,19 +125,17 @@ class FeatureSpace:
         max_removed_count = _MAX_REMOVED_FRACTION * nonzero_count
         if self._removed_nonzero_count > max_removed_count and not keeps_features:
             self._reset_numberings()
-        selection = [BlockSelection(key) for key in self.blocks if key in self._unnumbered]
-        blocks = [self.blocks[item.key] for item in selection]
-        self._add_dictionaries(dict.fromkeys(block.dictionary for block in blocks))
-        features = self.private_features[1:]
-        limit = max(int(features.max(initial=0)), *(item.header.feature_count for item in blocks))
-        builders = [NumberingBuilder(item, limit, self.threads) for item in self.numberings]
-        self._mark_features(blocks, selection, *builders)
-        builders[0].add_features(features)
-        builders[1].add_features(self.private_features[self._is_valued])
-        self.slots = builders[1].create_numbering()
+        blocks = [block for key, block in self.blocks.items() if key in self._unnumbered]
+        codes, columns = self._add_dictionaries(dict.fromkeys(item.dictionary for item in blocks))
+        limit = max(int(codes.max(initial=0)), *(item.header.feature_count for item in blocks))
+        binary, valued = (NumberingBuilder(item, limit, self.threads) for item in self.numberings)
+        is_valued = np.zeros(len(self.private_features), bool)
+        mark_features(self._get_rows(self._unnumbered), binary, valued, is_valued, self.threads)
+        valued.add_features(np.append(columns, self.private_features[1:][is_valued[1:]]))
+        self.slots = valued.create_numbering()
         slot_features = list_features(self.slots, self.threads)
-        builders[0].add_features(slot_features)
-        self.numbering = builders[0].create_numbering()
+        binary.add_features(np.append(codes, slot_features))
+        self.numbering, features = binary.create_numbering(), self.private_features[1:]
         self.slot_ranks = find_feature_ranks(self.numbering, slot_features)
         self.private_ranks = find_feature_ranks(self.numbering, self.private_features)
         self.private_slots = find_feature_ranks(self.slots, self.private_features)
@@ -159,6 +145,7 @@ class FeatureSpace:
         is_special[self.private_ranks] = is_special[self.slot_ranks] = True
         self._special_bits = np.packbits(is_special, bitorder="little")
         self.generation += 1
+        self._uncounted |= self._unnumbered
         self._unnumbered.clear()
         self._tables.clear()
 
@@ -168,6 +155,10 @@ class FeatureSpace:
 
     def find_spread_features(self, thread_count: int) -> Flags:
         """Tell for each private number whether every thread of a pass meets its feature."""
+        if thread_count > 1 and self._uncounted:
+            max_count = _TILES_PER_THREAD * self.threads.count
+            count_tiles(self._get_rows(self._uncounted), self._tile_counts, max_count, self.threads)
+            self._uncounted.clear()
         is_spread: Flags = self._tile_counts >= _TILES_PER_THREAD * thread_count
         return is_spread | (thread_count == 1)
 
@@ -230,65 +221,33 @@ class FeatureSpace:
 
         return self.collect_weights(visit_parts)
 
-    def _add_dictionaries(self, dictionaries: Iterable[Dictionary]) -> None:
-        """The most frequent codes of all new dictionaries get the lowest new numbers."""
-        if added := [item for item in dictionaries if item.digest not in self._digests]:
-            lists = [np.concatenate([item.columns, item.features]) for item in added]
-            codes = np.concatenate([np.arange(len(item)) for item in lists])
-            known = np.append(self.private_features, np.array(self.dense_features, np.uint32))
-            features = np.append(known, np.concatenate(lists)[codes.argsort(kind="stable")])
-            firsts = np.sort(np.unique(features, return_index=True)[1])[len(known) :]
-            new = features[firsts[: MAX_PRIVATE_COUNT - len(self.private_features)]]
+    def _add_dictionaries(self, dictionaries: Iterable[Dictionary]) -> tuple[Indices, Indices]:
+        """Return the sparse features of the new dictionaries, and those of their columns.
+
+        The most frequent codes of them all get the lowest new private numbers.
+        """
+        added = [item for item in dictionaries if item.digest not in self._digests]
+        dense = np.array(self.dense_features, np.uint32)
+        columns = np.concatenate([dense[:0], *(item.columns for item in added)])
+        features = np.concatenate([columns, *(item.features for item in added)])
+        if added:
+            ranges = (np.arange(len(item.features)) for item in added)
+            codes = np.concatenate([0 * columns, *ranges])
+            known = np.append(self.private_features, dense)
+            listed = np.append(known, features[codes.argsort(kind="stable")])
+            firsts = np.sort(np.unique(listed, return_index=True)[1])[len(known) :]
+            new = listed[firsts[: MAX_PRIVATE_COUNT - len(self.private_features)]]
             self.private_features = np.append(self.private_features, new)
             self._tile_counts = np.pad(self._tile_counts, (0, len(new)))
-            self._is_valued = np.pad(self._is_valued, (0, len(new)))
             self._targets = Targets(self.dense_features, self.private_features)
             self._digests.update(item.digest for item in added)
         self._spread_targets = {1: self._targets}
+        return features[~np.isin(features, dense, kind="sort")], np.setdiff1d(columns, dense)
 
-    def _mark_features(
-        self,
-        blocks: Sequence[PackedBlock],
-        selection: Sequence[BlockSelection],
-        binary: NumberingBuilder,
-        valued: NumberingBuilder,
-    ) -> None:
-        def mark_chunk(index: int, chunk: Chunk) -> None:
-            binary.add_features(chunk.shared[: chunk.ends[SHARED_ENDS, chunk.status[ROW_COUNT]]])
-            increment, counts = stride * (index % stride == 0), self._tile_counts
-            count = _mark_private_features(chunk, increment, max_count, counts, self._is_valued)
-            valued.add_features(chunk.valued[:count])
-
-        table = create_table(blocks, selection, self._targets)._replace(has_dense_values=False)
-        sample_count = int(table.first_rows[-1]) // (TILE_ROW_COUNT * _MIN_SAMPLE_TILE_COUNT)
-        stride = max(1, min(_MAX_SAMPLE_STRIDE, sample_count))
-        max_count = _TILES_PER_THREAD * self.threads.count * (self.threads.count > 1)
-        map_chunks(table, blocks, selection, mark_chunk, self.threads)
-
-
-def map_chunks(
-    table: BlockTable,
-    blocks: Sequence[PackedBlock],
-    selection: Sequence[BlockSelection],
-    function: Callable[[int, Chunk], None],
-    threads: Threads,
-) -> None:
-    """Decode all rows, and call function with the index of each part of them and its chunks."""
-
-    def decode_part(thread: int, index: int) -> None:
-        if thread not in chunks:
-            chunks[thread] = create_chunk(table, min(len(tiles), LARGE_CHUNK_TILE_COUNT))
-        visits = Visits(tiles[index * LARGE_CHUNK_TILE_COUNT :][:LARGE_CHUNK_TILE_COUNT])
-        start, chunk = 0, chunks[thread]
-        while start < len(visits.tiles):
-            start = decode_chunk(table, visits, start, chunk)
-            check_chunk(chunk, selection)
-            function(index, chunk)
-
-    tiles, chunks = list_tiles(table.first_rows), dict[int, Chunk]()
-    first_blocks = (tiles[::LARGE_CHUNK_TILE_COUNT] >> TILE_SHIFT).tolist()
-    with closing(stream_parts(blocks, zip(first_blocks, itertools.count()))) as parts:
-        threads.deal_items(decode_part, parts, len(first_blocks))
+    def _get_rows(self, keys: Collection[int]) -> TableRows:
+        selection = [BlockSelection(key) for key in self.blocks if key in keys]
+        blocks = [self.blocks[item.key] for item in selection]
+        return TableRows(create_table(blocks, selection, self._targets), blocks, selection)
 
 
 @compile_subroutine
@@ -305,33 +264,3 @@ def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk) -> None:
             slot = find_rank(slots, valued[entry] & TARGET_MASK)
             valued[entry], is_known = SHARED + slot, is_known & (slot < slots.feature_count)
     chunk.status[HAS_UNKNOWN_FEATURE] |= not is_known
-
-
-@compile_kernel()
-def _mark_private_features(
-    chunk: Chunk, increment: int, max_count: int, tile_counts: Indices, is_valued: Flags
-) -> int:
-    """Add increment for each tile of a private number, and flag those that have values.
-
-    Leave the features of the other valued entries at the start of their list, and count them.
-    The counts only steer the steps, so threads may overwrite each other's increments.
-    """
-    row_count, count = chunk.status[ROW_COUNT], 0
-    next_rows = np.zeros(len(tile_counts) if increment * max_count else 0, np.uint16)
-    for row in range(0, row_count if len(next_rows) else 0, TILE_ROW_COUNT):
-        stop = min(row_count, row + TILE_ROW_COUNT)
-        for kind in (PRIVATE_ENDS, VALUED_ENDS):
-            items = chunk.private if kind == PRIVATE_ENDS else chunk.valued
-            for entry in range(chunk.ends[kind, row], chunk.ends[kind, stop]):
-                number = items[entry]
-                if number < SHARED and tile_counts[number] < max_count:
-                    tile_counts[number] += increment * (next_rows[number] <= row)
-                    next_rows[number] = stop
-    for entry in range(chunk.ends[VALUED_ENDS, row_count]):
-        target = chunk.valued[entry]
-        if target >= SHARED:
-            chunk.valued[count] = target & TARGET_MASK
-            count += 1
-        elif not is_valued[target]:
-            is_valued[target] = True
-    return count

@@ -29,9 +29,11 @@ from dualgap.solver.local.chunks import (
     VALUED_ENDS,
     WEIGHTS,
     Chunk,
+    Visits,
 )
-from dualgap.solver.local.feature_space import map_chunks
-from dualgap.solver.local.scans import get_entries, sum_private_weights
+from dualgap.solver.local.decoder import decode_chunk
+from dualgap.solver.local.marking import TableRows, map_chunks
+from dualgap.solver.local.scans import get_entries, get_groups, sum_private_group
 
 _CACHED_DICTIONARY_COUNT = 32
 
@@ -62,16 +64,18 @@ class MarginScanner:
     def _scan_blocks(
         self, blocks: Sequence[PackedBlock], selection: Sequence[BlockSelection]
     ) -> Floats:
-        def add_chunk(_: int, chunk: Chunk) -> None:
+        def add_chunk(visits: Visits, start: int, chunk: Chunk) -> int:
+            start = decode_chunk(table, visits, start, chunk)
             ends = chunk.ends[:, chunk.status[ROW_COUNT]]
             shared = self._weights.take(chunk.shared[: ends[SHARED_ENDS]])
             valued = self._weights.take(chunk.valued[: ends[VALUED_ENDS]] & TARGET_MASK)
             _store_margins(chunk, self._intercept, dense, private, shared, valued, columns)
+            return start
 
         targets, dense, private = self._create_targets(blocks[0].dictionary)
         table = create_table(blocks, selection, targets)
         columns = np.empty((3, table.first_rows[-1]))
-        map_chunks(table, blocks, selection, add_chunk, ONE_THREAD)
+        map_chunks(TableRows(table, blocks, selection), add_chunk, ONE_THREAD)
         return columns
 
 
@@ -89,7 +93,9 @@ def _store_margins(
     row_count, first, fields = chunk.status[ROW_COUNT], chunk.positions[0], chunk.fields
     margins, labels, weights = columns[0, first:], columns[1, first:], columns[2, first:]
     for row in range(row_count):
-        margin = fields[OFFSETS, row] + intercept + sum_private_weights(chunk, row, private)
+        margin = fields[OFFSETS, row] + intercept
+        for entry in range(*get_groups(chunk, row)):
+            margin += sum_private_group(chunk, entry, private)
         for entry in range(*get_entries(chunk, SHARED_ENDS, row, 1)):
             margin += shared[entry]
         for entry in range(*get_entries(chunk, VALUED_ENDS, row, 1)):

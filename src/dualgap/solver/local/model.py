@@ -2,37 +2,33 @@
 
 import math
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dualgap.runtime.intrinsics import get_array_address, prefetch_address, prefetch_element
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Flags, Floats, Indices, Integers, Records, Singles
 from dualgap.solver.kernels.limb_tables import decode_tables, encode_tables, gather_table
-from dualgap.solver.local.feature_space import FeatureSpace, Locations, ScanWeights
-from dualgap.solver.local.numbering import Numbering, find_feature_ranks, map_ranges
+from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
 from dualgap.solver.local.records import (
     MAX_SINGLE,
     SparseRecords,
     create_records,
     store_record,
 )
-from dualgap.solver.local.scans import Limbs
+from dualgap.solver.local.shard_features import OwnColumns, ShardFeatures
 from dualgap.solver.local.square_sums import SquareSums
 from dualgap.solver.method.columns import compute_column
 from dualgap.solver.method.frequent_columns import (
     count_frequent_columns,
     encode_singles,
-    find_frequent_ranks,
     select_columns,
     shift_drifts,
 )
 from dualgap.solver.method.model_payloads import (
     ShardModel,
     compute_weights,
-    decode_columns,
     decode_model,
 )
 from dualgap.solver.problem import Problem
@@ -49,14 +45,6 @@ class ModelPayloads(NamedTuple):
     columns: Buffer
 
 
-class _Columns(NamedTuple):
-    """Those of some columns that the space has: their indices among them, and their scales."""
-
-    indices: Indices
-    scales: Singles
-    locations: Locations
-
-
 class _OwnSums(NamedTuple):
     """S_kj of column i is values[indices[i]], or min_value if that is larger.
 
@@ -69,47 +57,6 @@ class _OwnSums(NamedTuple):
     gain_factors: Floats
 
 
-class _ShardColumns:
-    """A shard's columns in the space, as of payload, in about 7 bytes each."""
-
-    def __init__(self, space: FeatureSpace, problem: Problem, shard: int, payload: Buffer) -> None:
-        def find_columns(positions: Indices, scales: Singles) -> _Columns:
-            indices, locations = space.locate_features(positions * problem.shard_count + shard)
-            return _Columns(indices, scales.take(indices, axis=1), locations)
-
-        positions, scales = decode_columns(payload)
-        self.payload, self.column_count = payload, len(positions)
-        indices, (square_sums, mean_squares), locations = find_columns(positions, scales)
-        self._indices, self._ranks = _encode_gaps(indices), _encode_gaps(locations.ranks)
-        self._locations = locations._replace(ranks=indices[:0].copy())
-        self._square_sums, self._valued = square_sums.copy(), np.flatnonzero(mean_squares != 1)
-        self._mean_squares = mean_squares[self._valued]
-        ranks = find_frequent_ranks(scales, count_frequent_columns(problem))
-        self.frequent = find_columns(positions[ranks], scales.take(ranks, axis=1))
-        self.frequent_ranks = ranks
-
-    def decode_locations(self) -> tuple[Indices, Locations]:
-        locations = self._locations._replace(ranks=_decode_gaps(self._ranks))
-        return _decode_gaps(self._indices), locations
-
-    def decode_columns(self) -> _Columns:
-        indices, locations = self.decode_locations()
-        scales = np.empty((2, len(indices)), np.float32)
-        scales[0], scales[1] = self._square_sums, 1
-        scales[1, self._valued] = self._mean_squares
-        return _Columns(indices, scales, locations)
-
-
-def _encode_gaps(values: Indices) -> NDArray[Any]:
-    """Return the differences of the ascending values, in the smallest type."""
-    gaps = np.diff(values, prepend=np.uint32(0))
-    return gaps.astype(np.min_scalar_type(gaps.max(initial=0)))
-
-
-def _decode_gaps(gaps: NDArray[Any]) -> Indices:
-    return _accumulate_values(gaps.astype(np.uint32))
-
-
 class LocalModel:
     """The records of a space, which follow from the payloads alone. It outlives a job.
 
@@ -119,7 +66,7 @@ class LocalModel:
     def __init__(self, space: FeatureSpace, square_sums: SquareSums) -> None:
         self._space, self._square_sums = space, square_sums
         self._layout: tuple[int, ...] | None = None
-        self._shards: dict[int, _ShardColumns] = {}
+        self._shards: dict[int, ShardFeatures] = {}
         self._frequent_models: dict[int, ShardModel] = {}
         self.release_records()
 
@@ -196,7 +143,7 @@ class LocalModel:
             indices, scales, locations = self._shards[shard].frequent
             model = select_columns(self._frequent_models[shard], indices.astype(np.int64))
             model = shift_drifts(model, scales, own_shifts[indices])
-            columns = _Columns(np.arange(len(indices), dtype=np.uint32), scales, locations)
+            columns = OwnColumns(np.arange(len(indices), dtype=np.uint32), scales, locations)
             self._set_records(model, columns, np.zeros(0), 0.0)
         self.records.private[0] = 0
 
@@ -250,7 +197,7 @@ class LocalModel:
             self.release_records()
             self._layout, self._shards = None, {}
             shards = space.threads.map_items(
-                lambda shard: _ShardColumns(space, problem, shard, payloads[shard].columns),
+                lambda shard: ShardFeatures(space, problem, shard, payloads[shard].columns),
                 range(problem.shard_count),
             )
             self._layout, self._shards = layout, dict(enumerate(shards))
@@ -262,7 +209,7 @@ class LocalModel:
         return model
 
     def _set_records(
-        self, model: ShardModel, columns: _Columns, changes: Floats, unit: float
+        self, model: ShardModel, columns: OwnColumns, changes: Floats, unit: float
     ) -> bool:
         """Return whether the records hold every weight exactly."""
         (indices, scales, locations), records = columns, self.records
@@ -289,58 +236,11 @@ class LocalModel:
         return is_exact
 
 
-def encode_statistics(space: FeatureSpace, limbs: Limbs, shard_count: int) -> list[bytes]:
-    """Return an update for the StatisticsSum of each shard. limbs includes the private ones."""
-
-    def group_features(numbering: Numbering) -> list[tuple[Indices, Integers]]:
-        return map_ranges(
-            numbering, lambda _, features: _group_features(features, shard_count), space.threads
-        )
-
-    def encode_update(shard: int) -> bytes:
-        tables = []
-        for numbering, sums, groups in zip(space.numberings, limbs, all_groups, strict=True):
-            features = np.concatenate(
-                [item[ends[shard] : ends[shard + 1]] for item, ends in groups]
-            )
-            ranks = find_feature_ranks(numbering, features)
-            tables.append(gather_table(sums, 0, sums.shape[1], ranks, features // shard_count))
-        return encode_tables(*tables)
-
-    all_groups = list(map(group_features, space.numberings))
-    return space.threads.map_items(encode_update, range(shard_count))
-
-
 def _combine_limbs(problem: Problem, limbs: Sequence[Integers] | Integers) -> Floats:
     """Return the valued part of a change of v, in units of dual_unit."""
     value_scale, fraction_scale = problem.scales.sparse
     changes: Floats = (limbs[0] + limbs[1] / max(1.0, fraction_scale)) / value_scale
     return changes
-
-
-@compile_kernel()
-def _group_features(features: Indices, shard_count: int) -> tuple[Indices, Integers]:
-    """Return the features by shard, and each shard's offset."""
-    divisor, offsets = np.uint32(shard_count), np.zeros(shard_count + 2, np.int64)
-    for feature in features:
-        offsets[feature % divisor + 2] += 1
-    for shard in range(shard_count):
-        offsets[shard + 2] += offsets[shard + 1]
-    grouped = np.empty_like(features)
-    for feature in features:
-        shard = feature % divisor + 1
-        grouped[offsets[shard]] = feature
-        offsets[shard] += 1
-    return grouped, offsets
-
-
-@compile_kernel()
-def _accumulate_values(values: Indices) -> Indices:
-    """np.cumsum takes five times as long."""
-    total = 0
-    for index in range(len(values)):
-        values[index] = total = total + values[index]
-    return values
 
 
 @compile_kernel()

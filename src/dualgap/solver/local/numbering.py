@@ -17,6 +17,7 @@ from dualgap.runtime.intrinsics import (
     count_ones,
     count_trailing_zeros,
     get_array_address,
+    prefetch_address,
     prefetch_to_level_2,
     set_bits,
 )
@@ -26,6 +27,7 @@ from dualgap.solver.kernels.threads import Threads
 
 # In entries. A miss with a nested page walk takes as long as many hits.
 LOOKAHEAD = 48
+_BITS_BATCH_SIZE, _WRITE_LOOKAHEAD = 2048, 16
 # A set with at least this fraction of all features is a bitmap, which is then the smaller kind.
 _MIN_BITMAP_DENSITY = 1 / 128
 # A thread takes this many words of a bitmap, or features of a hash table, at a time.
@@ -197,13 +199,20 @@ def _insert_features(table: Numbering) -> None:
 
 @compile_kernel()
 def _set_feature_bits(words: Integers, features: Indices) -> None:
-    address, last_word, count = get_array_address(words), len(words) - 2, len(features)
-    for index in range(count):
-        upcoming = features[np.uint64(min(index + LOOKAHEAD, count - 1))]
-        prefetch_to_level_2(address + 8 * (upcoming >> 5))
-        word, bit = min(features[index] >> 5, last_word), 1 << (features[index] & 31)
-        if not words[np.uint64(word)] & bit:
-            set_bits(address + 8 * word, bit)
+    """Only new bits are set atomically, in a second loop that has taken their lines in advance."""
+    address, max_feature = get_array_address(words), 32 * (len(words) - 1) - 1
+    new = np.zeros(_BITS_BATCH_SIZE + LOOKAHEAD, np.int64)
+    for start in range(0, len(features), _BITS_BATCH_SIZE):
+        count = 0
+        for index in range(start, min(len(features), start + _BITS_BATCH_SIZE)):
+            upcoming = features[np.uint64(min(index + LOOKAHEAD, len(features) - 1))]
+            prefetch_to_level_2(address + 8 * (upcoming >> 5))
+            new[np.uint64(count)] = feature = min(features[np.uint64(index)], max_feature)
+            count += 1 - (words[np.uint64(feature >> 5)] >> (feature & 31) & 1)
+        for index in range(-_WRITE_LOOKAHEAD, count):
+            prefetch_address(address + 8 * (new[np.uint64(index + _WRITE_LOOKAHEAD)] >> 5), True)
+            if index >= 0:
+                set_bits(address + 8 * (new[index] >> 5), 1 << (new[index] & 31))
 
 
 @compile_kernel()

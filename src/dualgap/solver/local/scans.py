@@ -73,8 +73,10 @@ EVALUATION, SLACK_FACTOR, SQUARE_SUMS, STATISTICS = range(4)
 # the sign of the scan, the minima are of positive terms, and the maxima of subtracted ones.
 SIGNED_WEIGHT_SUM, MIN_WEIGHT, MIN_SQUARE, MAX_WEIGHT, MAX_SQUARE = range(5)
 NO_TERMS = 0.0, np.inf, np.inf, 0.0, 0.0
-# The coefficients of the four channels.
-_COEFFICIENTS = SCRATCH
+# The coefficients of the four channels, and the squares of one dense column.
+_COEFFICIENTS, _SQUARES = SCRATCH, SCRATCH + 4 * BATCH_SIZE
+# The random lines of other arrays evict the rare private numbers from the cache.
+_PRIVATE_LOOKAHEAD = np.uint64(96)
 _LIMBS_SIZE = 8 * BINARY_LIMB_COUNT
 
 
@@ -137,7 +139,7 @@ class ThreadSums(NamedTuple):
     squares: Floats
 
 
-@compile_kernel()
+@compile_kernel(_nrt=False)
 def scan_tiles(
     scan: Scan,
     visits: Visits,
@@ -148,7 +150,7 @@ def scan_tiles(
     sums: ThreadSums,
 ) -> None:
     """sign is -1 to subtract the rows from the square sums or the statistics."""
-    settings, next_visit = scan.settings, 0
+    settings, weights, next_visit = scan.settings, scan.weights, 0
     while next_visit < len(visits.tiles):
         next_visit = decode_chunk(scan.table, visits, next_visit, chunk)
         row_count = chunk.status[ROW_COUNT]
@@ -157,8 +159,10 @@ def scan_tiles(
         for start in range(0, row_count, BATCH_SIZE):
             size = min(BATCH_SIZE, row_count - start)
             load_batch(settings, chunk, start, size, scan.duals, scan.dense_weights, batch, dense)
-            if len(scan.weights.private):
-                _add_margins(scan.weights, chunk, start, size, batch)
+            if len(weights.singles):
+                _add_margins(weights, weights.singles, chunk, start, size, batch)
+            elif len(weights.doubles):
+                _add_margins(weights, weights.doubles, chunk, start, size, batch)
             if scan.kind == EVALUATION:
                 add_row_sums(settings, scan.repair, size, batch, sums.row_sums)
             elif scan.kind == SLACK_FACTOR:
@@ -180,43 +184,71 @@ def get_entries(chunk: Chunk, kind: int, row: int, row_count: int) -> tuple[Any,
 
 
 @compile_inline_subroutine
-def _prefetch_rows(chunk: Chunk, start: int, size: int, shared: Any, slots: Any) -> None:
-    for entry in range(*get_entries(chunk, SHARED_ENDS, start, size)):
-        address = get_array_address(shared) + shared.strides[0] * chunk.shared[entry]
-        prefetch_to_level_2(address)
-        if shared.ndim > 1:  # A quarter of the rows of limbs end in the next line.
-            prefetch_to_level_2(address + shared.strides[0] - 1)
-    for entry in range(*get_entries(chunk, VALUED_ENDS, start, size)):
-        target = chunk.valued[entry]
-        if target >= SHARED:
-            prefetch_to_level_2(get_array_address(slots) + slots.strides[0] * (target - SHARED))
+def _prefetch_row(array: Any, index: Any) -> None:
+    address = get_array_address(array) + array.strides[0] * index
+    prefetch_to_level_2(address)
+    if array.ndim > 1:  # A quarter of the rows of limbs end in the next line.
+        prefetch_to_level_2(address + array.strides[0] - 1)
 
 
 @compile_inline_subroutine
-def sum_private_weights(chunk: Chunk, row: int, weights: Floats) -> float:
-    numbers, margin = chunk.private, 0.0
+def _prefetch_group(chunk: Chunk, entry: Any, private: Any, cursor: Any, shared: Any) -> Any:
+    """Prefetch a later group of private entries, and the shared entry at cursor, which advances.
+
+    The misses then overlap with the work on the private entries.
+    """
+    index, stop = cursor
+    for lane in range(PRIVATE_GROUP_SIZE):
+        number = chunk.private[entry + _PRIVATE_LOOKAHEAD + np.uint64(lane)]
+        prefetch_address(get_array_address(private) + private.strides[0] * number, False)
+    if index < stop:
+        _prefetch_row(shared, chunk.shared[index])
+    return index + np.uint64(1), stop
+
+
+@compile_inline_subroutine
+def _finish_prefetches(
+    chunk: Chunk, start: int, size: int, cursor: Any, shared: Any, slots: Any
+) -> None:
+    for entry in range(*cursor):
+        _prefetch_row(shared, chunk.shared[entry])
+    for entry in range(*get_entries(chunk, VALUED_ENDS, start, size)):
+        if chunk.valued[entry] >= SHARED:
+            _prefetch_row(slots, chunk.valued[entry] - SHARED)
+
+
+@compile_inline_subroutine
+def sum_private_group(chunk: Chunk, entry: Any, weights: Floats) -> float:
+    numbers = chunk.private
+    pair: float = weights[numbers[entry]] + weights[numbers[entry + np.uint64(1)]]
+    other: float = weights[numbers[entry + np.uint64(2)]] + weights[numbers[entry + np.uint64(3)]]
+    return pair + other
+
+
+@compile_inline_subroutine
+def get_groups(chunk: Chunk, row: int) -> tuple[Any, Any, Any]:
+    """Return the range of the first entries of a row's private groups."""
     first, stop = get_entries(chunk, PRIVATE_ENDS, row, 1)
-    for entry in range(first, stop, np.uint64(PRIVATE_GROUP_SIZE)):
-        pair = weights[numbers[entry]] + weights[numbers[entry + np.uint64(1)]]
-        other = weights[numbers[entry + np.uint64(2)]] + weights[numbers[entry + np.uint64(3)]]
-        margin += pair + other
-    return margin
+    return first, stop, np.uint64(PRIVATE_GROUP_SIZE)
 
 
 @compile_subroutine
-def _add_margins(weights: ScanWeights, chunk: Chunk, start: int, size: int, batch: Floats) -> None:
-    singles, doubles, private, slots = weights
-    if len(singles):
-        _prefetch_rows(chunk, start, size, singles, slots)
-    else:
-        _prefetch_rows(chunk, start, size, doubles, slots)
+def _add_margins(
+    weights: ScanWeights, shared: Any, chunk: Chunk, start: int, size: int, batch: Floats
+) -> None:
+    private, slots = weights.private, weights.slots
+    cursor = get_entries(chunk, SHARED_ENDS, start, size)
     for index in range(size):
-        batch[MARGIN + index] += sum_private_weights(chunk, start + index, private)
+        margin = 0.0
+        for entry in range(*get_groups(chunk, start + index)):
+            cursor = _prefetch_group(chunk, entry, private, cursor, shared)
+            margin += sum_private_group(chunk, entry, private)
+        batch[MARGIN + index] += margin
+    _finish_prefetches(chunk, start, size, cursor, shared, slots)
     for index in range(size):
         margin = 0.0
         for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
-            rank = chunk.shared[entry]
-            margin += np.float64(singles[rank]) if len(singles) else doubles[rank]
+            margin += shared[chunk.shared[entry]]
         for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
             target = chunk.valued[entry]
             weight = private[target] if target < SHARED else slots[np.uint64(target - SHARED)]
@@ -232,7 +264,7 @@ def _compute_slacks(loss: int, size: int, batch: Floats) -> None:
         batch[SCRATCH + index] = batch[WEIGHT + index] * slack
 
 
-@compile_kernel()
+@compile_kernel(_nrt=True)
 def _add_weighted_rows(batch: Floats, field: int, size: int, dense: Floats, factor: Floats) -> None:
     """Add the dense values times the root of field to factor. This overwrites field and dense."""
     for index in range(size):
@@ -267,13 +299,14 @@ def _measure_terms(
 def _add_squares(
     scan: Scan, chunk: Chunk, start: int, size: int, sign: float, batch: Floats, private: Floats
 ) -> None:
-    _prefetch_rows(chunk, start, size, scan.squares, scan.slot_squares)
+    cursor, binary = get_entries(chunk, SHARED_ENDS, start, size), private[0]
     for index in range(size):
         weight = sign * batch[WEIGHT + index]
-        first, stop = get_entries(chunk, PRIVATE_ENDS, start + index, 1)
-        for entry in range(first, stop, np.uint64(PRIVATE_GROUP_SIZE)):
+        for entry in range(*get_groups(chunk, start + index)):
+            cursor = _prefetch_group(chunk, entry, binary, cursor, scan.squares)
             for lane in range(PRIVATE_GROUP_SIZE):
-                private[0, chunk.private[entry + np.uint64(lane)]] += weight
+                binary[chunk.private[entry + np.uint64(lane)]] += weight
+    _finish_prefetches(chunk, start, size, cursor, scan.squares, scan.slot_squares)
     for index in range(size):
         weight = sign * batch[WEIGHT + index]
         for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
@@ -286,7 +319,7 @@ def _add_squares(
                 scan.slot_squares[np.uint64(target - SHARED)] += square
 
 
-@compile_kernel(inline="always")
+@compile_inline_subroutine
 def _add_statistics(
     scan: Scan,
     chunk: Chunk,
@@ -299,10 +332,10 @@ def _add_statistics(
 ) -> None:
     """Make the duals feasible, deriving unset ones from the model, and add the rows to all sums."""
     settings, statistics = scan.settings, scan.statistics
-    _prefetch_rows(chunk, start, size, scan.limbs.binary, scan.limbs.valued)
     _start_duals(settings, statistics, sign, size, batch)
     for index in range(size):
         scan.duals[np.uint64(chunk.positions[start + index])] = np.int64(batch[DUAL + index])
+    _add_private_sums(chunk, start, size, batch, sums.limbs.binary, scan.limbs)
     _add_dense_sums(statistics.dense_scales, size, batch, dense, sums.dense_sums)
     if sign > 0:
         add_row_sums(settings, scan.repair, size, batch, sums.row_sums)
@@ -311,7 +344,6 @@ def _add_statistics(
             loss = compute_loss(settings.loss, margin, batch[LABEL + index])
             sums.row_sums[SUM_COUNT] += batch[WEIGHT + index] * loss
         _add_weighted_rows(batch, WEIGHT, size, dense, sums.factor)
-    _add_private_sums(chunk, start, size, batch, sums.limbs.binary)
     _add_shared_sums(chunk, start, size, batch, scan.limbs.binary, settings.is_cross_thread)
     _add_valued_sums(scan, chunk, start, size, batch, sums.limbs.valued)
 
@@ -340,18 +372,20 @@ def _start_duals(
 
 @compile_subroutine
 def _add_private_sums(
-    chunk: Chunk, start: int, size: int, batch: Floats, private: Integers
+    chunk: Chunk, start: int, size: int, batch: Floats, private: Integers, shared: Limbs
 ) -> None:
+    cursor = get_entries(chunk, SHARED_ENDS, start, size)
     for index in range(size):
         dual, upper, lower = _get_coefficients(batch, index)
-        first, stop = get_entries(chunk, PRIVATE_ENDS, start + index, 1)
-        for entry in range(first, stop, np.uint64(PRIVATE_GROUP_SIZE)):
+        for entry in range(*get_groups(chunk, start + index)):
+            cursor = _prefetch_group(chunk, entry, private, cursor, shared.binary)
             for lane in range(PRIVATE_GROUP_SIZE):
                 number = np.int64(chunk.private[entry + np.uint64(lane)])
                 limbs = create_pointer(get_array_address(private) + _LIMBS_SIZE * number, np.int64)
                 limbs[DUAL_CHANNEL] += dual
                 limbs[UPPER_CHANNEL] += upper
                 limbs[LOWER_CHANNEL] += lower
+    _finish_prefetches(chunk, start, size, cursor, shared.binary, shared.valued)
 
 
 @compile_subroutine
@@ -409,11 +443,11 @@ def _add_valued_sums(
                     add_element(sums, first_limb + 2 * channel + 1, low, is_cross_thread)
 
 
-@compile_kernel()
+@compile_subroutine
 def _add_dense_sums(
     scales: Floats, size: int, batch: Floats, dense: Floats, dense_sums: Integers
 ) -> None:
-    squares = np.empty(BATCH_SIZE)
+    squares = batch[_SQUARES : _SQUARES + BATCH_SIZE]
     for column in range(len(dense)):
         values, value_scale = dense[column], scales[column, 0]
         for channel in range(SQUARE_CHANNEL + 1):

@@ -21,8 +21,9 @@ from dualgap.solver.local.block_table import BlockSelection, PackedBlock
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.integer_repair import choose_dual_changes
-from dualgap.solver.local.model import LocalModel, ModelPayloads, encode_statistics
+from dualgap.solver.local.model import LocalModel, ModelPayloads
 from dualgap.solver.local.pass_runner import MIN_CALL_ROWS, Clock, PassRows, PassRunner
+from dualgap.solver.local.shard_features import encode_statistics
 from dualgap.solver.local.square_sums import SquareSums
 from dualgap.solver.method.frequent_columns import decode_singles
 from dualgap.solver.parameters import PassMeasures, StepKind, StepParameters, WorkerReport
