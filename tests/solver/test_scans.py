@@ -178,6 +178,7 @@ def test_statistics_are_exact_and_give_the_square_sums(table, thread_count, monk
         add_private_limbs(space, statistics.private_limbs, limbs)
         signs = 1 * np.isin(ALL_KEYS, added) - np.isin(ALL_KEYS, retired)
         expected = (signs[:, None] * duals).ravel() @ ones
+        expected[list(problem.dense_features)] = 0
         features = list_features(space.numbering, space.threads)
         assert np.array_equal(limbs.binary[:-1, DUAL_CHANNEL], expected[features])
 
