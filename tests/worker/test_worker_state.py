@@ -19,7 +19,14 @@ from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.rows.matrices import create_rows
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local import block_scanner, feature_space, model, pass_runner, worker_solver
+from dualgap.solver.local import (
+    block_scanner,
+    feature_space,
+    model,
+    pass_runner,
+    shard_features,
+    worker_solver,
+)
 from dualgap.solver.local.block_table import PackedBlock, pack_rows
 from dualgap.solver.steps import plan_step
 from dualgap.training.manifest import enumerate_blocks
@@ -38,7 +45,7 @@ STEPS = [
     (feature_space, "find_feature_ranks"),
     (feature_space, "create_table"),
     (block_scanner, "scan_tiles"),
-    (model, "_group_features"),
+    (shard_features, "_group_features"),
     (model, "_set_records"),
     (pass_runner, "visit_tiles"),
     (model, "encode_tables"),
@@ -234,14 +241,13 @@ def change_tile(monkeypatch):
 
 
 def omit_blocks_from_numbering(monkeypatch):
-    space, counter = feature_space.FeatureSpace, itertools.count()
-    mark_features = space._mark_features
+    mark_features, counter = feature_space.mark_features, itertools.count()
 
     def mark_later(*arguments):
         if asyncio.get_running_loop().name != "worker-0" or next(counter):
             mark_features(*arguments)
 
-    monkeypatch.setattr(space, "_mark_features", mark_later)
+    monkeypatch.setattr(feature_space, "mark_features", mark_later)
 
 
 @pytest.mark.parametrize(
