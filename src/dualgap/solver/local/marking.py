@@ -87,7 +87,8 @@ def mark_features(
         if valued_count:
             targets = chunk.valued[:valued_count]
             is_valued[targets[targets < SHARED]] = True
-            valued.add_features(targets[(targets >= SHARED) & (targets < DENSE)] & TARGET_MASK)
+            features = targets[(targets >= SHARED) & (targets < DENSE)]
+            valued.add_features(features & np.uint32(TARGET_MASK))
         return start
 
     map_chunks(rows, mark_chunk, threads)
