@@ -1,8 +1,10 @@
+import itertools
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from dualgap.training.attempt import Attempt
+from dualgap.training.attempt import Attempt, Task
 from tests.protocol.builders import ATTEMPT_ID, BASE, create_group, create_report
 
 GROUPS = {
@@ -50,3 +52,62 @@ def test_duplicate_late_and_unknown_workers_are_rejected(attempt):
     for worker_id, report in [("a", REPORTS["a"]), ("b", REPORTS["b"]), ("d", REPORTS["c"])]:
         assert not attempt.accept_report(worker_id, report)
     assert list(attempt.included) == ["a"]
+
+
+class Scan:
+    """Worker a is late. Its blocks are 0 to 3, of which b and c each repeat two."""
+
+    def __init__(self, phase):
+        request = SimpleNamespace(
+            attempt_id=ATTEMPT_ID, base=BASE, phase=phase, is_evaluation=phase == "evaluation"
+        )
+        self.attempt = Attempt(request, {"a": (create_group("state", range(4)),)})
+
+    def divide_task(self):
+        self.attempt.divided_ids.add("a")
+        return [
+            self.attempt.add_task(Task(worker_id, "a", (create_group("state", block_ids),)))
+            for worker_id, block_ids in [("b", [0, 1]), ("c", [2, 3])]
+        ]
+
+    def send_report(self, task_id, block_count=None):
+        task = self.attempt.tasks[task_id]
+        block_ids = list(task.list_blocks())
+        report = create_report(task.groups, block_values=dict.fromkeys(block_ids[:block_count], 1))
+        fraction = len(report.evaluated_block_ids) / len(block_ids)
+        assert self.attempt.accept_report(task_id, replace(report, completed_fraction=fraction))
+
+
+@pytest.mark.parametrize("phase", ["statistics", "evaluation"])
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+def test_each_block_is_included_once_in_any_order(phase, order):
+    scan = Scan(phase)
+    task_ids = ["a", *scan.divide_task()]
+    for count, index in enumerate(order, 1):
+        scan.send_report(task_ids[index])
+        results = scan.attempt.included.values()
+        block_ids = [key for result in results for key in result.evaluated_block_ids]
+        assert sorted(block_ids + scan.attempt.list_missing_blocks("a")) == [0, 1, 2, 3]
+        assert scan.attempt.has_missing_blocks() == (count == 1 and index != 0)
+
+
+@pytest.mark.parametrize(
+    ("phase", "is_divided", "missing_ids"),
+    [
+        ("evaluation", False, [1, 2, 3]),
+        ("evaluation", True, [0, 1, 2, 3]),
+        ("statistics", False, [0, 1, 2, 3]),
+    ],
+)
+def test_interrupted_scan_counts_only_in_an_undivided_evaluation(phase, is_divided, missing_ids):
+    scan = Scan(phase)
+    if is_divided:
+        scan.divide_task()
+    scan.send_report("a", block_count=1)
+    assert scan.attempt.list_missing_blocks("a") == missing_ids
+    assert list(scan.attempt.reports) == ["a"]
+
+
+def test_only_an_owner_takes_steps(attempt):
+    with pytest.raises(AssertionError):
+        attempt.add_task(Task("b", "a", GROUPS["a"]))

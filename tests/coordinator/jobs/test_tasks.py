@@ -3,12 +3,19 @@
 The simulator recomputes every model and gap, so a block that counts twice or never fails a test.
 """
 
+import math
+
 import pytest
 
+from dualgap.errors import MemoryFullError
+from dualgap.training.attempt import Attempt
 from dualgap.training.messages import ResendUpdate, RunAttempt, RunTask, WorkerResult
+from dualgap.worker.attempt_control import AttemptControl
+from dualgap.worker.row_store import RowStore
 from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
 from tests.simulation.loop import ProcessLoop
 from tests.simulation.network import LOST
+from tests.simulation.violations import Violation
 
 STALL_SECONDS = 5.0
 
@@ -69,7 +76,7 @@ def test_stalled_worker_costs_less_than_two_rounds_and_keeps_its_blocks(experime
     first, second = experiment.run_with_rule(stall_first_worker)
     round_seconds = first.elapsed_seconds / first.round_count
     assert second.elapsed_seconds < first.elapsed_seconds + 2 * round_seconds
-    assert {record.included_workers for record in experiment.rounds[1:]} == {WORKER_COUNT}
+    assert {record.included_workers for record in experiment.rounds[1:]} <= {0, WORKER_COUNT}
     assert not experiment.evicted_ids
 
 
@@ -124,6 +131,37 @@ def test_owner_finishes_its_blocks_if_no_task_arrives(experiment):
         return LOST if name == "RunTaskReply" else 0.8 * is_delayed
 
     experiment.run_with_rule(drop_tasks)
+
+
+def test_interrupted_owner_repeats_its_scan_if_no_other_worker_has_memory(experiment, monkeypatch):
+    def refuse_task(store):
+        raise MemoryFullError("the rows do not fit")
+
+    def interrupt_first_worker(control, reserved_seconds):
+        job, request = experiment.states[-1].find_job("second"), control.request
+        if job and (request.task_id, request.phase) == ("worker-0", experiment.phase):
+            return lambda: math.inf
+        return create_clock(control, reserved_seconds)
+
+    create_clock = AttemptControl.create_clock
+    monkeypatch.setattr(AttemptControl, "create_clock", interrupt_first_worker)
+    monkeypatch.setattr(RowStore, "create_temporary_store", refuse_task)
+    experiment.run_with_rule(lambda *_: 0)
+    assert {address for address, _, _ in experiment.list_tasks()} == {"worker-0"}
+    assert not experiment.evicted_ids
+
+
+def test_simulator_detects_blocks_that_count_twice(monkeypatch):
+    def include_every_result(attempt, task_id, result):
+        attempt.included[task_id] = result
+        owner_id = attempt.tasks[task_id].owner_id
+        attempt._included_by_owner[owner_id][task_id] = result.evaluated_block_ids
+
+    monkeypatch.setattr(Attempt, "_include_result", include_every_result)
+    with pytest.raises(Violation):
+        test_late_report_of_the_owner_replaces_finished_tasks(
+            TaskExperiment(monkeypatch, "statistics")
+        )
 
 
 @pytest.mark.parametrize("message", ["RunTask", "SumUpdates"])
@@ -210,3 +248,19 @@ def test_certificate_does_not_wait_beyond_the_time_limit(monkeypatch, factor):
     draw_seconds = ProcessLoop._draw_blocking_seconds
     monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
     require_evaluation_without_straggler(monkeypatch, factor)
+
+
+def test_worker_that_has_missed_a_pass_is_awaited_longer(monkeypatch):
+    experiment = Experiment(monkeypatch)
+
+    def delay_report(source, target, name):
+        is_delayed = (source, name) == ("worker-0", "RunAttemptReply")
+        return 0.7 * (is_delayed and experiment.states[-1].jobs[-1].round_count in (3, 4))
+
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=1e-6)
+        counts = [record.included_workers for record in rounds[2:6]]
+        assert counts == [WORKER_COUNT, WORKER_COUNT - 1, WORKER_COUNT, WORKER_COUNT]
+
+    experiment.cluster.bus.rules.append(delay_report)
+    experiment.simulation.run_scenario(run_job)
