@@ -73,6 +73,7 @@ class WorkerJob:
         if not request.blocks:
             return await self.run_attempt(control)
         store, exchange = self._store.create_temporary_store(), self._exchange.copy_cache()
+        store.lock = self._store.lock  # Tasks load concurrently, but each scan uses all threads.
         job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem, {})
         job._blocks = {block.block_id: block for block in request.blocks}
         with job._preparation:  # It has no next pass.
@@ -99,10 +100,14 @@ class WorkerJob:
             raise UnavailableError("the attempt assigns blocks that this worker has not loaded")
         block_ids = sorted(request.selected_block_ids or assigned_ids)
         selected = self._select_blocks(block_ids)
-        if not store.has_blocks(selected):
-            owned = map(self._blocks.__getitem__, assigned_ids)
-            await store.load_rows(selected.blocks, owned)
-        duals = await store.get_duals(request.groups, self._blocks, selected)
+        with TaskSet() as tasks:
+            rows = None
+            if not store.has_blocks(selected):
+                owned = map(self._blocks.__getitem__, assigned_ids)
+                rows = tasks.start_task(store.load_rows(selected.blocks, owned))
+            duals = await store.get_duals(request.groups, self._blocks, selected)
+            if rows is not None:
+                await rows
         timer.end_phase("load")
         payloads, model_byte_count = list[ModelPayloads](), 0
         if self._problem.is_warm or request.phase != "statistics":
@@ -198,10 +203,11 @@ class WorkerJob:
         if request.phase != "pass":
             solver.prepare_scan(step)
             timer.end_phase("decode")
-            scan_blocks = (
-                solver.evaluate_blocks if request.is_evaluation else solver.compute_statistics
-            )
-            result = scan_blocks(step, control.create_clock(0.0))
+            clock = control.create_clock(0.0)
+            if request.is_evaluation:
+                result = solver.evaluate_blocks(step, clock)
+            else:
+                result = solver.compute_statistics(step, clock, encodes_partial_sums=False)
         else:
             keys = {(request.round, group.state) for group in request.groups}
             for key in self._results.keys() - keys:

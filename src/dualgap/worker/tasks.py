@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -35,31 +35,25 @@ class _RunningTask(NamedTuple):
 
 
 class WorkerTasks:
-    """Runs each task at most once, so that all its staged slices belong to one update.
-
-    The tasks of an attempt run in the order of their arrival, because each uses all threads.
-    """
+    """Runs each task at most once, so that all its staged slices belong to one update."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._attempt_id: AttemptId = (0, 0)
         self._tasks: dict[str, _RunningTask] = {}
-        self._lock = asyncio.Lock()
 
     async def run_task(
-        self, request: RunAttempt, compute_reply: Callable[[AttemptControl], Awaitable[Reply]]
+        self,
+        request: RunAttempt,
+        compute_reply: Callable[[AttemptControl], Coroutine[None, None, Reply]],
     ) -> Reply:
-        async def run_in_turn(control: AttemptControl, lock: asyncio.Lock) -> Reply:
-            async with lock:
-                return await compute_reply(control)
-
         if request.attempt_id > self._attempt_id:
             self.cancel_tasks()
-            self._attempt_id, self._tasks, self._lock = request.attempt_id, {}, asyncio.Lock()
+            self._attempt_id, self._tasks = request.attempt_id, {}
         if request.attempt_id == self._attempt_id:
             if request.task_id not in self._tasks:
                 control = AttemptControl(request, self._context.get_monotonic_time)
-                reply = start_shared_task(run_in_turn(control, self._lock))
+                reply = start_shared_task(compute_reply(control))
                 self._tasks[request.task_id] = _RunningTask(control, reply)
             await asyncio.wait([reply := self._tasks[request.task_id].reply])
             if not reply.cancelled():

@@ -133,7 +133,10 @@ def test_owner_finishes_its_blocks_if_no_task_arrives(experiment):
     experiment.run_with_rule(drop_tasks)
 
 
-def test_interrupted_owner_repeats_its_scan_if_no_other_worker_has_memory(experiment, monkeypatch):
+@pytest.mark.parametrize("has_memory", [True, False])
+def test_interrupted_owner_repeats_its_scan_only_if_no_other_worker_can(
+    experiment, monkeypatch, has_memory
+):
     def refuse_task(store):
         raise MemoryFullError("the rows do not fit")
 
@@ -145,9 +148,10 @@ def test_interrupted_owner_repeats_its_scan_if_no_other_worker_has_memory(experi
 
     create_clock = AttemptControl.create_clock
     monkeypatch.setattr(AttemptControl, "create_clock", interrupt_first_worker)
-    monkeypatch.setattr(RowStore, "create_temporary_store", refuse_task)
-    experiment.run_with_rule(lambda *_: 0)
-    assert {address for address, _, _ in experiment.list_tasks()} == {"worker-0"}
+    if not has_memory:
+        monkeypatch.setattr(RowStore, "create_temporary_store", refuse_task)
+    experiment.run_with_rule(lambda source, _, name: 0.04 * (source == "worker-0"))
+    assert {address == "worker-0" for address, _, _ in experiment.list_tasks()} == {not has_memory}
     assert not experiment.evicted_ids
 
 

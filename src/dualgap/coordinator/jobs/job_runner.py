@@ -168,7 +168,8 @@ class JobRunner:
                 if bounds is None and self._evaluation.is_probably_certified():
                     bounds = await self._evaluate_head(write_sequence, parameters)
                 elif self.job.unevaluated_model_count >= MAX_UNEVALUATED_MODEL_COUNT:
-                    bounds = await self._evaluate_owned_blocks(write_sequence, parameters)
+                    with contextlib.suppress(UnavailableError):  # The pass is still committed.
+                        bounds = await self._evaluate_head(write_sequence, parameters)
         timer.end_phase("workers")
         timer.split_phase("workers", "assign", attempt.wait_seconds if attempt else 0.0)
         if reason := self._evaluation.find_failure_reason():
@@ -231,17 +232,6 @@ class JobRunner:
                 "evaluation", write_sequence, parameters, self._evaluation.get_missing_blocks()
             )
         return bounds
-
-    async def _evaluate_owned_blocks(
-        self, write_sequence: int, parameters: StepParameters
-    ) -> Bounds | None:
-        """Like _evaluate_head, but return None instead of waiting for an absent worker's blocks."""
-        evaluation, scheduler = self._evaluation, self.workers.scheduler
-        with contextlib.suppress(UnavailableError):
-            while evaluation.get_missing_blocks() and not scheduler.count_unowned_blocks():
-                block_ids = evaluation.get_missing_blocks()
-                await self._run_phase("evaluation", write_sequence, parameters, block_ids)
-        return evaluation.compute_bounds()
 
     async def _aggregate_updates(
         self, attempt: Attempt, write_sequence: int, timer: PhaseTimer

@@ -95,7 +95,9 @@ class WorkerSolver:
         if step.payloads:
             self._model.get_weights(step.problem, step.payloads)
 
-    def compute_statistics(self, step: StepInput, clock: Clock) -> StepResult:
+    def compute_statistics(
+        self, step: StepInput, clock: Clock, encodes_partial_sums: bool = True
+    ) -> StepResult:
         problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
         self._model.release_records()
         duals, limbs = self.concatenate_duals([step.duals]), create_shared_limbs(self._space)
@@ -112,6 +114,8 @@ class WorkerSolver:
             constant_loss_sum=statistics.constant_loss_sum,
         )
         self._square_sums.add_statistics(problem, step.selection[:count], limbs, statistics)
+        if count < len(step.selection) and not encodes_partial_sums:
+            return StepResult(report, count)
         add_private_limbs(self._space, statistics.private_limbs, limbs)
         updates = encode_statistics(self._space, limbs, problem.shard_count)
         return StepResult(report, count, duals[: first_rows[count]], updates)
