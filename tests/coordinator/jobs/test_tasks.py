@@ -258,8 +258,10 @@ def test_worker_that_has_missed_a_pass_is_awaited_longer(monkeypatch):
     experiment = Experiment(monkeypatch)
 
     def delay_report(source, target, name):
-        is_delayed = (source, name) == ("worker-0", "RunAttemptReply")
-        return 0.7 * (is_delayed and experiment.states[-1].jobs[-1].round_count in (3, 4))
+        if name != "RunAttemptReply":
+            return 0
+        is_late = source == "worker-0" and experiment.states[-1].jobs[-1].round_count in (3, 4)
+        return 2.0 if is_late else 1.0
 
     async def run_job():
         rounds = await experiment.run_job("job", gap=1e-6)
