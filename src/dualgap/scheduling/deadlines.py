@@ -61,13 +61,13 @@ class AttemptTimes:
     def compute_deadlines(self) -> Deadlines:
         attempt, count = self._attempt, self._owner_count
         request, round_seconds = attempt.request, self._timing.get_round_seconds()
-        pending = [self._weights[key] for key in attempt.pending_tasks if key in attempt.groups]
+        pending = [key for key in attempt.pending_tasks if key in attempt.groups]
         if not pending or count - len(pending) < count_quorum(count):
             return Deadlines()
         if request.is_evaluation and count - len(attempt.groups) >= count_quorum(count):
             # These few workers were late in the pass, and all others are idle.
             return Deadlines(late_seconds=NOISE_SECONDS)
-        median = self._estimate_median(len(pending)) * max(pending)
+        median = self._estimate_median(len(pending)) * max(self._weights[key] for key in pending)
         deadline = compute_deadline(median, len(pending), count)
         limit = max(deadline, SCAN_LIMIT_FACTOR * median + NOISE_SECONDS)
         if request.phase != "pass":
@@ -79,6 +79,8 @@ class AttemptTimes:
             late = max(limit, self._last_report_time) + deadline - median
             late += statistics.median(self._sending_seconds or [0.0])
             late = max(late, self._timing.get_stall_seconds())
+            if any(len(attempt.groups[key]) > 1 for key in pending):
+                late *= 2  # No time limit interrupts the preparation of blocks that have moved.
         return Deadlines(limit, max(late, 2 * self._obstruction_time))
 
     def list_late_backups(self, time: float) -> list[str]:

@@ -252,21 +252,3 @@ def test_certificate_does_not_wait_beyond_the_time_limit(monkeypatch, factor):
     draw_seconds = ProcessLoop._draw_blocking_seconds
     monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
     require_evaluation_without_straggler(monkeypatch, factor)
-
-
-def test_worker_that_has_missed_a_pass_is_awaited_longer(monkeypatch):
-    experiment = Experiment(monkeypatch)
-
-    def delay_report(source, target, name):
-        if name != "RunAttemptReply":
-            return 0
-        is_late = source == "worker-0" and experiment.states[-1].jobs[-1].round_count in (3, 4)
-        return 2.0 if is_late else 1.0
-
-    async def run_job():
-        rounds = await experiment.run_job("job", gap=1e-6)
-        counts = [record.included_workers for record in rounds[2:6]]
-        assert counts == [WORKER_COUNT, WORKER_COUNT - 1, WORKER_COUNT, WORKER_COUNT]
-
-    experiment.cluster.bus.rules.append(delay_report)
-    experiment.simulation.run_scenario(run_job)

@@ -22,9 +22,6 @@ from dualgap.training.attempt import NO_WORKER, Attempt, Task
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import Phase, RunAttempt
 
-# A pass awaits a worker twice as long for each pass in a row that it has missed, so none starves.
-MAX_WAIT_FACTOR = 4
-
 
 class AttemptRunner:
     def __init__(
@@ -38,7 +35,6 @@ class AttemptRunner:
         self._feedback = feedback
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
         self._notices = TaskSet()
-        self._missed_counts = Counter[str]()
 
     async def run_phase(
         self,
@@ -123,12 +119,12 @@ class AttemptRunner:
         median = statistics.median_low(work.values() or [1.0])
         weights = {key: max(1.0, value / median) for key, value in work.items()}
         # Workers first read the duals of blocks that have moved, so earlier times do not apply.
-        receiver_ids = {key for key, groups in attempt.groups.items() if len(groups) > 1}
+        has_moved = any(len(groups) > 1 for groups in attempt.groups.values())
         is_solve = request.phase == "pass" and request.parameters.kind == StepKind.SOLVE
         # An evaluation does a part of the work of a pass.
-        is_predicted = (is_solve or request.is_evaluation) and not receiver_ids
+        is_predicted = (is_solve or request.is_evaluation) and not has_moved
         limit = timing.predict_pass_limit() if is_predicted else math.inf
-        requests, wait_factors = {}, {}
+        requests = {}
         for key, groups in attempt.groups.items():
             worker, parameters = pool.workers[key], request.parameters
             if request.phase == "pass":
@@ -142,15 +138,10 @@ class AttemptRunner:
                 selected_block_ids=attempt.selected_ids.get(key),
                 time_limit_seconds=limit * weights[key],
             )
-            exponent = self._missed_counts[key] + (key in receiver_ids)
-            wait_factors[key] = min(MAX_WAIT_FACTOR, 2**exponent)
         attempt_times = AttemptTimes(attempt, timing, weights, len(owned))
         runner = TaskRunner(self._term, pool, self._shards, attempt, attempt_times, self._notices)
-        seconds = await runner.run_tasks(requests, wait_factors)
+        seconds = await runner.run_tasks(requests)
         attempt.deadline_seconds = max(timing.get_deadline_seconds(), 2 * seconds)
-        if request.phase == "pass":
-            missed_ids = (key for key in attempt.groups if key not in attempt.reports)
-            self._missed_counts = Counter({key: self._missed_counts[key] + 1 for key in missed_ids})
         if is_solve:
             times = [
                 extrapolate_seconds(item) / weights[key] for key, item in attempt.reports.items()

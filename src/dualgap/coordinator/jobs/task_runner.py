@@ -52,6 +52,7 @@ class TaskRunner:
         # The workers that get no further task, and those of them whose calls have failed.
         self._late_ids, self._failed_ids = {NO_WORKER}, {NO_WORKER}
         self._repeated_ids: set[str] = set()
+        # The last time at which every missing block had a worker that was not late.
         self._progress_seconds = 0.0
         # The tasks of a scan that may have missing blocks, and no backup tasks yet.
         self._open_ids = dict.fromkeys(attempt.tasks)
@@ -59,13 +60,8 @@ class TaskRunner:
         self._revision = ReviseAttempt(attempt.request.attempt_id, 0, math.inf, addresses)
         self._start_times = term.context.get_monotonic_time(), term.membership.time
 
-    async def run_tasks(
-        self, requests: Mapping[str, RunAttempt], wait_factors: Mapping[str, float]
-    ) -> float:
-        """requests has each owner's. A pass awaits a worker wait_factors times as long.
-
-        Return the last finite time at which an owner would have been late, or 0.
-        """
+    async def run_tasks(self, requests: Mapping[str, RunAttempt]) -> float:
+        """Return the last finite time at which an owner would have been late, or 0."""
         attempt, pool, late_seconds = self._attempt, self._pool, 0.0
         limit = max((item.time_limit_seconds for item in requests.values()), default=math.inf)
         self._revision = replace(self._revision, time_limit_seconds=limit)
@@ -83,7 +79,7 @@ class TaskRunner:
                 if deadlines.late_seconds < math.inf:
                     late_seconds = deadlines.late_seconds
                 if attempt.request.phase == "pass":
-                    is_closed = self._is_pass_closed(deadlines, wait_factors)
+                    is_closed = self._is_pass_closed(deadlines)
                 else:
                     is_closed = not self._update_scan(deadlines)
                 if is_closed:
@@ -121,28 +117,24 @@ class TaskRunner:
         self._late_ids.add(worker_id := self._attempt.tasks[task_id].worker_id)
         self._failed_ids.add(worker_id)
 
-    def _is_pass_closed(self, deadlines: Deadlines, wait_factors: Mapping[str, float]) -> bool:
+    def _is_pass_closed(self, deadlines: Deadlines) -> bool:
         pending_ids = self._attempt.pending_tasks
         if deadlines.late_seconds == math.inf:
             return not pending_ids
-        factors = (wait_factors[key] for key in pending_ids if not self._is_silent(key))
-        return self._get_elapsed_seconds() >= deadlines.late_seconds * max(factors, default=0)
+        is_late = self._get_elapsed_seconds() >= deadlines.late_seconds
+        return is_late or all(map(self._is_silent, pending_ids))
 
     def _update_scan(self, deadlines: Deadlines) -> bool:
         """Divide the tasks of late workers, and return whether the scan continues."""
         attempt, seconds = self._attempt, self._get_elapsed_seconds()
         late_tasks = set(self._times.list_late_backups(seconds))
+        if seconds > deadlines.late_seconds:
+            late_tasks.update(attempt.groups)
         for task_id, task in list(attempt.pending_tasks.items()):
-            is_owner = task_id in attempt.groups
-            if (task_id in attempt.divided_ids or not is_owner) and not attempt.list_missing_blocks(
-                task_id
-            ):
+            is_duplicated = task_id in attempt.divided_ids or task_id not in attempt.groups
+            if is_duplicated and not attempt.list_missing_blocks(task_id):
                 self._cancel_task(task_id)
-            elif (
-                task_id in late_tasks
-                or self._is_silent(task.worker_id)
-                or (is_owner and seconds > deadlines.late_seconds)
-            ):
+            elif task_id in late_tasks or self._is_silent(task.worker_id):
                 self._late_ids.add(task.worker_id)
         is_stuck = False
         for task_id in list(self._open_ids):
