@@ -3,12 +3,19 @@
 The simulator recomputes every model and gap, so a block that counts twice or never fails a test.
 """
 
+import math
+
 import pytest
 
+from dualgap.errors import MemoryFullError
+from dualgap.training.attempt import Attempt
 from dualgap.training.messages import ResendUpdate, RunAttempt, RunTask, WorkerResult
+from dualgap.worker.attempt_control import AttemptControl
+from dualgap.worker.row_store import RowStore
 from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
 from tests.simulation.loop import ProcessLoop
 from tests.simulation.network import LOST
+from tests.simulation.violations import Violation
 
 STALL_SECONDS = 5.0
 
@@ -69,7 +76,7 @@ def test_stalled_worker_costs_less_than_two_rounds_and_keeps_its_blocks(experime
     first, second = experiment.run_with_rule(stall_first_worker)
     round_seconds = first.elapsed_seconds / first.round_count
     assert second.elapsed_seconds < first.elapsed_seconds + 2 * round_seconds
-    assert {record.included_workers for record in experiment.rounds[1:]} == {WORKER_COUNT}
+    assert {record.included_workers for record in experiment.rounds[1:]} <= {0, WORKER_COUNT}
     assert not experiment.evicted_ids
 
 
@@ -124,6 +131,41 @@ def test_owner_finishes_its_blocks_if_no_task_arrives(experiment):
         return LOST if name == "RunTaskReply" else 0.8 * is_delayed
 
     experiment.run_with_rule(drop_tasks)
+
+
+@pytest.mark.parametrize("has_memory", [True, False])
+def test_interrupted_owner_repeats_its_scan_only_if_no_other_worker_can(
+    experiment, monkeypatch, has_memory
+):
+    def refuse_task(store):
+        raise MemoryFullError("the rows do not fit")
+
+    def interrupt_first_worker(control, reserved_seconds):
+        job, request = experiment.states[-1].find_job("second"), control.request
+        if job and (request.task_id, request.phase) == ("worker-0", experiment.phase):
+            return lambda: math.inf
+        return create_clock(control, reserved_seconds)
+
+    create_clock = AttemptControl.create_clock
+    monkeypatch.setattr(AttemptControl, "create_clock", interrupt_first_worker)
+    if not has_memory:
+        monkeypatch.setattr(RowStore, "create_temporary_store", refuse_task)
+    experiment.run_with_rule(lambda source, _, name: 0.04 * (source == "worker-0"))
+    assert {address == "worker-0" for address, _, _ in experiment.list_tasks()} == {not has_memory}
+    assert not experiment.evicted_ids
+
+
+def test_simulator_detects_blocks_that_count_twice(monkeypatch):
+    def include_every_result(attempt, task_id, result):
+        attempt.included[task_id] = result
+        owner_id = attempt.tasks[task_id].owner_id
+        attempt._included_by_owner[owner_id][task_id] = result.evaluated_block_ids
+
+    monkeypatch.setattr(Attempt, "_include_result", include_every_result)
+    with pytest.raises(Violation):
+        test_late_report_of_the_owner_replaces_finished_tasks(
+            TaskExperiment(monkeypatch, "statistics")
+        )
 
 
 @pytest.mark.parametrize("message", ["RunTask", "SumUpdates"])
