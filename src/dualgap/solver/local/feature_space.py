@@ -25,9 +25,12 @@ from dualgap.solver.local.block_table import (
     create_table,
 )
 from dualgap.solver.local.chunks import (
+    FEATURES,
     HAS_UNKNOWN_FEATURE,
+    MIXED,
     ROW_COUNT,
     SHARED_ENDS,
+    SHARED_KIND,
     VALUED_ENDS,
     Chunk,
 )
@@ -45,6 +48,7 @@ from dualgap.solver.local.numbering import (
     prefetch_word,
     replace_by_ranks,
 )
+from dualgap.solver.local.ranked_copies import create_ranked_copies
 
 # An addition to a record that another core has used costs 20 times as much as one to a copy.
 MAX_PRIVATE_COUNT = 2**18
@@ -52,6 +56,8 @@ MAX_PRIVATE_COUNT = 2**18
 _TILES_PER_THREAD = 16
 # Features keep their ranks when their rows leave, until those are this fraction of the others.
 _MAX_REMOVED_FRACTION = 0.25
+# A smaller numbering stays in the L2 cache.
+_MIN_UNCACHED_BYTE_COUNT = 2**20
 StoreWeights = Callable[[Indices | slice, Floats], bool]
 
 
@@ -99,6 +105,7 @@ class FeatureSpace:
         self._targets = Targets(self.dense_features)
         self._spread_targets: dict[int, Targets] = {}
         self._tables: dict[int, tuple[list[BlockSelection], BlockTable]] = {}
+        self._copies: dict[int, PackedBlock] = {}
         self._digests: set[str] = set()
         self._unnumbered, self._uncounted = set(self.blocks), set[int]()
         self._removed_nonzero_count = 0
@@ -107,7 +114,7 @@ class FeatureSpace:
     def add_blocks(self, blocks: Mapping[int, PackedBlock]) -> None:
         self._unnumbered.update(key for key in blocks if key not in self.blocks)
         self.blocks.update(blocks)
-        self._tables.clear()
+        self._tables, self._copies = {}, {}
 
     def remove_blocks(self, keys: Iterable[int]) -> None:
         for key in keys:
@@ -115,7 +122,7 @@ class FeatureSpace:
             self._removed_nonzero_count += nonzero_count * (key not in self._unnumbered)
             self._unnumbered.discard(key)
             self._uncounted.discard(key)
-        self._tables.clear()
+        self._tables, self._copies = {}, {}
 
     def update_numberings(self, keeps_features: bool = False) -> None:
         """Number the features of the added blocks. Those of removed blocks may be dropped."""
@@ -162,6 +169,14 @@ class FeatureSpace:
         is_spread: Flags = self._tile_counts >= _TILES_PER_THREAD * thread_count
         return is_spread | (thread_count == 1)
 
+    def copy_blocks(self) -> None:
+        """Until a block is added or removed, tables have ranked copies, if those are faster."""
+        self.update_numberings()
+        is_slow = self.numbering.words.nbytes >= _MIN_UNCACHED_BYTE_COUNT
+        if is_slow and self.blocks and not self._copies:
+            self._tables = {}
+            self._copies = create_ranked_copies(self.blocks, self.numbering, self.threads)
+
     def create_table(
         self, selection: Sequence[BlockSelection], thread_count: int = 1
     ) -> BlockTable:
@@ -174,7 +189,7 @@ class FeatureSpace:
             if thread_count not in self._spread_targets:
                 arguments = self.private_features, self.find_spread_features(thread_count)
                 self._spread_targets[thread_count] = Targets(self.dense_features, *arguments)
-            blocks = [self.blocks[item.key] for item in selection]
+            blocks = [(self._copies or self.blocks)[item.key] for item in selection]
             table = create_table(blocks, selection, self._spread_targets[thread_count])
             self._tables[thread_count] = list(selection), table
         return self._tables[thread_count][1]
@@ -253,14 +268,25 @@ class FeatureSpace:
 @compile_subroutine
 def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk) -> None:
     """Replace the features of shared entries by ranks, and those of valued entries by slots."""
-    row_count, valued = chunk.status[ROW_COUNT], chunk.valued
-    is_known = replace_by_ranks(numbering, chunk.shared, chunk.ends[SHARED_ENDS, row_count] + 0)
-    count = chunk.ends[VALUED_ENDS, row_count] + 0
-    for entry in range(count):
-        upcoming = valued[np.uint64(min(entry + LOOKAHEAD, count - 1))]
-        if upcoming >= SHARED:
-            prefetch_word(slots, upcoming & TARGET_MASK)
-        if valued[entry] >= SHARED:
-            slot = find_rank(slots, valued[entry] & TARGET_MASK)
-            valued[entry], is_known = SHARED + slot, is_known & (slot < slots.feature_count)
+    row_count, kind = chunk.status[ROW_COUNT], chunk.status[SHARED_KIND]
+    count = chunk.ends[SHARED_ENDS, row_count] + 0
+    is_known = replace_by_ranks(numbering, chunk.shared, count * (kind == FEATURES))
+    is_known &= _replace_targets(numbering, chunk.shared, count * (kind == MIXED), 0)
+    is_known &= _replace_targets(
+        slots, chunk.valued, chunk.ends[VALUED_ENDS, row_count] + 0, SHARED
+    )
     chunk.status[HAS_UNKNOWN_FEATURE] |= not is_known
+
+
+@compile_subroutine
+def _replace_targets(numbering: Numbering, items: Indices, count: int, base: int) -> bool:
+    """Replace each SHARED + feature by base + its rank. Return whether each has one."""
+    max_rank = -1
+    for entry in range(count):
+        upcoming = items[np.uint64(min(entry + LOOKAHEAD, count - 1))]
+        if upcoming >= SHARED:
+            prefetch_word(numbering, upcoming & TARGET_MASK)
+        if items[entry] >= SHARED:
+            rank = find_rank(numbering, items[entry] & TARGET_MASK)
+            items[entry], max_rank = base + rank, max(max_rank, rank)
+    return max_rank < numbering.feature_count

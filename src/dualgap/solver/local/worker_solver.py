@@ -1,7 +1,7 @@
 """A worker's part of each step. Its state is a cache of rows, and carries over from job to job."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -30,7 +30,9 @@ from dualgap.solver.parameters import PassMeasures, StepKind, StepParameters, Wo
 from dualgap.solver.problem import Problem
 
 # A thread is worth its private records and its larger sigma if it gets this many kernel calls.
-_MIN_CALLS_PER_THREAD = 8
+_MIN_CALLS_PER_THREAD = 2
+# Ranked copies cost as much time as they save in this many passes.
+_MAX_UNCOPIED_PASS_COUNT = 2
 _COPY_ROW_COUNT = 2**20
 
 
@@ -60,11 +62,12 @@ class StepResult:
 class WorkerSolver:
     """No method may run at the same time as another.
 
-    An instance is invalid once any method has raised an exception.
+    An instance is invalid once any method has raised an exception. can_copy_rows tells whether
+    the heap has room for the blocks' rows, whose mapped pages are then released.
     """
 
-    def __init__(self, threads: Threads) -> None:
-        self.threads = threads
+    def __init__(self, threads: Threads, can_copy_rows: Callable[[], bool] = lambda: True) -> None:
+        self.threads, self._can_copy_rows = threads, can_copy_rows
         self._create_space((), {})
 
     @property
@@ -73,12 +76,15 @@ class WorkerSolver:
 
     def add_blocks(self, blocks: Mapping[int, PackedBlock]) -> None:
         """No row is read until number_features or the next step."""
-        self._space.add_blocks(blocks)
+        if blocks:
+            self._space.add_blocks(blocks)
+            self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
 
     def remove_blocks(self, keys: Collection[int]) -> None:
         if keys:
             self._square_sums.remove_blocks(keys)
             self._space.remove_blocks(keys)
+            self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
 
     def count_features(self) -> int:
         return self._space.numbering.feature_count + len(self._space.dense_features)
@@ -100,6 +106,8 @@ class WorkerSolver:
     ) -> StepResult:
         problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
         self._model.release_records()
+        if not problem.is_warm:  # Several passes follow.
+            self._uncopied_pass_count = 0
         duals, limbs = self.concatenate_duals([step.duals]), create_shared_limbs(self._space)
         factor, quantum = problem.inherited_dual_factor, step.parameters.passes.quantum
         count, statistics = scanner.add_statistics(problem, factor, quantum, duals, limbs, clock)
@@ -148,6 +156,9 @@ class WorkerSolver:
         """Do the work of prepare_step, unless it has been done with these arguments."""
         self.number_features(problem.dense_features)
         self._square_sums.select_blocks(selection, problem.class_labels or (0.0, 1.0))
+        if self._uncopied_pass_count == 0 and self._can_copy_rows():
+            self._space.copy_blocks()
+            self._uncopied_pass_count = -1
         inputs = self._space.generation, problem, payloads, selection, last_updates, change_scale
         if self._model.pass_inputs != inputs:
             count = self._count_threads(sum(self.blocks[item.key].row_count for item in selection))
@@ -162,6 +173,7 @@ class WorkerSolver:
         problem, parameters, passes = step.problem, step.parameters, step.parameters.passes
         duals, generator = self.concatenate_duals([step.duals]), np.random.default_rng(seed)
         thread_count = self._count_threads(len(duals))
+        self._uncopied_pass_count -= self._uncopied_pass_count > 0
         blocks = [self.blocks[item.key] for item in step.selection]
         table = self._space.create_table(step.selection, thread_count)
         rows = PassRows(step.selection, blocks, table)
@@ -242,6 +254,8 @@ class WorkerSolver:
         self._space = FeatureSpace(dense_features, self.threads)
         self._space.add_blocks(blocks)
         self._square_sums = SquareSums(self._space)
+        # The passes that remain before the blocks are copied, or -1 after that.
+        self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
         self._model = LocalModel(self._space, self._square_sums)
 
     def _create_scanner(self, step: StepInput, has_sparse_weights: bool) -> BlockScanner:
