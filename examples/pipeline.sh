@@ -11,7 +11,8 @@ set -euo pipefail
 run_id=$1 window=$2 holdout=$3 backup_file=$4
 run_state=(python3 "$(dirname "$0")/run_state.py")
 columns=(
-  --label-column clicked --numeric-columns price --ignore-columns request_id --features 65536
+  --label-column clicked --time-column time --features 65536
+  --feature-columns price,site,advertiser,country,device --numeric-columns price
   --offset-column position_bias --cross site,device --cross advertiser,country
 )
 
@@ -37,7 +38,7 @@ job_id=$("${run_state[@]}" job-id "bids-$run_id" bids bids-holdout)
 # The priority suspends experiments. Only the best candidate becomes a version of bids-staging.
 result=$(
   dualgap train --dataset bids --model bids-staging --job-id "$job_id" --priority 10 \
-    --warm-start --half-life 12 --l2 3/n,10/n,30/n --validation-dataset bids-holdout --json
+    --warm-start --half-life 12h --l2 3/n,10/n,30/n --validation-dataset bids-holdout --json
 )
 version=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])' <<<"$result")
 

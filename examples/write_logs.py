@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+START_TIME = np.datetime64("2026-01-05T00:00:00")
 ROWS_PER_HOUR = 5000
 CARDINALITIES = {"site": 300, "advertiser": 100, "country": 30, "device": 4}
 
@@ -15,6 +16,8 @@ def write_hour(path: Path, hour: int) -> None:
     prices = random.uniform(0, 2, ROWS_PER_HOUR).round(2)
     columns = {"request_id": [f"{hour}-{row}" for row in range(ROWS_PER_HOUR)], "price": prices}
     columns["position_bias"] = random.choice([0.5, 0.0, -0.5], ROWS_PER_HOUR)
+    seconds = 3600 * hour + np.arange(ROWS_PER_HOUR) * 3600 // ROWS_PER_HOUR
+    columns["time"] = np.datetime_as_string(START_TIME + seconds, timezone="UTC")
     margins = -1.5 - 0.5 * prices + columns["position_bias"]
     for name, cardinality in CARDINALITIES.items():
         keys = random.zipf(1.2, ROWS_PER_HOUR) % cardinality

@@ -24,7 +24,7 @@ from benchmarks.retrain.local_cluster import LocalCluster
 from benchmarks.retrain.monitor import Monitor
 from benchmarks.retrain.options import add_field_options, apply_field_options
 from benchmarks.retrain.presets import MAX_REFRESH_COUNT, PRESETS, WINDOW_HOURS, Preset
-from benchmarks.retrain.product import BenchmarkError, Product
+from benchmarks.retrain.product import BenchmarkError, Product, has_time_column_option
 from benchmarks.retrain.report import print_stage, print_summary
 from benchmarks.retrain.roofline import Roofline
 from benchmarks.retrain.stages import REFRESH_STAGES, STAGES, Benchmark
@@ -95,7 +95,10 @@ def main() -> None:
             urls, supervisors = cluster.urls, cluster.supervisors
             core_count = len(cluster.worker_cores)
         train_options = shlex.split(arguments.train_options)
-        product = Product(bin_directory, urls, preset, train_options, arguments.timeout)
+        has_event_time = has_time_column_option(bin_directory)
+        product = Product(
+            bin_directory, urls, preset, train_options, arguments.timeout, has_event_time
+        )
         monitor = Monitor(urls, preset.pollers, report_socket)
         roofline = Roofline(preset, sum(preset.list_file_rows(range(WINDOW_HOURS))), core_count)
         benchmark = Benchmark(product, monitor, roofline, supervisors)

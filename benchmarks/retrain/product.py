@@ -23,18 +23,28 @@ def format_hours(hours: range) -> list[str]:
     return [f"hour-{hour:05d}" for hour in hours]
 
 
+def has_time_column_option(bin_directory: Path) -> bool:
+    return b"--time-column" in subprocess.check_output([bin_directory / "dualgap", "import", "-h"])
+
+
 @dataclass(frozen=True)
 class Product:
-    """Only import_hours, expire_hours and train_model know how the window moves and decays."""
+    """Only import_hours, expire_hours and train_model know how the window moves and decays.
+
+    A release without --time-column counts partitions instead of hours.
+    """
 
     bin_directory: Path
     urls: list[str]
     preset: Preset
     train_options: list[str]
     timeout: float
+    has_event_time: bool
 
     def import_hours(self, hours: range) -> Reply:
         options = [*IMPORT_OPTIONS, f"--features={self.preset.features}", "--on-workers"]
+        if self.has_event_time:
+            options += "--time-column=event_time", f"--window={WINDOW_HOURS}h"
         return self._run_command("import", *format_hours(hours), f"--dataset={DATASET}", *options)
 
     def expire_hours(self) -> None:
@@ -43,7 +53,12 @@ class Product:
 
     def train_model(self, is_warm: bool) -> Reply:
         options = [f"--model={MODEL}", f"--dataset={DATASET}", "--gap=1e-4", *self.train_options]
-        options.append(f"--half-life={self._count_partitions(HALF_LIFE_HOURS)}")
+        half_life = (
+            f"{HALF_LIFE_HOURS}h"
+            if self.has_event_time
+            else self._count_partitions(HALF_LIFE_HOURS)
+        )
+        options.append(f"--half-life={half_life}")
         return self._run_command("train", *options, *(["--warm-start"] if is_warm else []))
 
     def audit_version(self) -> Reply:

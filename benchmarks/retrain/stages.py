@@ -68,7 +68,7 @@ class Benchmark:
         row_count = sum(self._preset.list_file_rows(hours))
         with self._measure_phase("import", self._roofline.compute_import(row_count)) as phase:
             phase["rows"] = self._product.import_hours(hours)["added_row_count"]
-        if is_warm:
+        if is_warm and not self._product.has_event_time:
             with self._measure_phase("expire", {}):
                 self._product.expire_hours()
         with self._measure_phase("train", self._roofline.compute_job(is_warm)) as train_phase:

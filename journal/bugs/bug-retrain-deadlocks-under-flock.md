@@ -17,7 +17,7 @@ is not shared by containers that share the logs, so that an older model could be
 
 **Test.** `test_run_does_not_wait_for_the_lock_of_its_caller`.
 
-**Open.** A caller that locks the directory and closes the descriptor, as `flock --close` does, still deadlocks. The script cannot tell it from another run.
-`test_run_does_not_wait_for_a_lock_that_its_caller_does_not_pass_on` is expected to fail.
+**Later.** A caller that locked the directory and closed the descriptor, as `flock --close` does, still deadlocked. The script now locks only a file in `$TMPDIR`;
+see [event-time.md](../event-time.md#the-examples).
 
 **Cost.** None.

@@ -10,7 +10,7 @@ from tests.cli.test_examples import EXAMPLES
 
 
 @pytest.mark.parametrize("failed_command", ["train", "evaluate"])
-@pytest.mark.parametrize("script", ["retrain.sh . 1", "pipeline.sh run 0.tsv 1.tsv backup.npz"])
+@pytest.mark.parametrize("script", ["retrain.sh . 1h", "pipeline.sh run 0.tsv 1.tsv backup.npz"])
 def test_script_reports_an_unavailable_cluster(tmp_path, script, failed_command):
     programs = {
         "dualgap": f"""[ "$1" = {failed_command} ] && exit 4; echo '{{"version": 1}}'""",

@@ -11,9 +11,8 @@ import pytest
 
 from tests.cli.test_examples import EXAMPLES
 from tests.helpers import wait_until
-from tests.known_issues import KnownIssueError, mark_known_issue
 
-COMMANDS = ["pipeline.sh {} window holdout backup.npz", "retrain.sh . 1"]
+COMMANDS = ["pipeline.sh {} window holdout backup.npz", "retrain.sh . 1h"]
 
 
 def is_waiting_for_lock(process):
@@ -91,10 +90,7 @@ def test_run_does_not_wait_for_the_lock_of_its_caller(tmp_path, environment, com
     assert result.returncode == 4
 
 
-@mark_known_issue("retrain-deadlocks-under-flock")
 def test_run_does_not_wait_for_a_lock_that_its_caller_does_not_pass_on(tmp_path, environment):
-    command = ["timeout", "10", "flock", "--close", ".", EXAMPLES / "retrain.sh", ".", "1"]
+    command = ["timeout", "10", "flock", "--close", ".", EXAMPLES / "retrain.sh", ".", "1h"]
     result = subprocess.run(command, cwd=tmp_path, env=environment, stdin=subprocess.DEVNULL)
-    if result.returncode == 124:
-        raise KnownIssueError("the run waited for its caller's lock")
     assert result.returncode == 4

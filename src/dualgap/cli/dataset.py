@@ -7,7 +7,9 @@ from dualgap.cli.client_options import add_actions, create_client
 from dualgap.cli.output import print_json, print_record, print_records
 from dualgap.cli.progress import print_message
 from dualgap.client.client import Client
+from dualgap.protocol.intervals import count_interval_rows, find_newest_interval
 from dualgap.protocol.records import Dataset, Partition
+from dualgap.schema.durations import format_interval
 
 ACTIONS = {
     "list": "list the datasets",
@@ -16,6 +18,7 @@ ACTIONS = {
     "accept-overlap": "let jobs use partitions that share rows, which then count twice",
 }
 DATASET_COLUMNS = ("name", "partition_count", "row_count", "nonzero_count", "feature_count")
+TIME_COLUMNS = ("first_interval", "newest_interval")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -46,12 +49,18 @@ def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if arguments.action == "list":
             datasets = [
-                describe_dataset(name, dataset.partitions)
+                describe_dataset(name, dataset.partitions, dataset.min_interval)
                 for name, dataset in client.list_datasets().items()
             ]
             for name in (item["name"] for item in datasets if not item["partition_count"]):
                 print_message(f"dataset {name!r} is lost: delete it, and import its files again")
-            print_records("datasets", datasets, DATASET_COLUMNS, arguments.json)
+            columns: tuple[str, ...] = DATASET_COLUMNS
+            if any("newest_interval" in item for item in datasets):
+                datasets = [
+                    item | {key: item.get(key) for key in TIME_COLUMNS} for item in datasets
+                ]
+                columns += TIME_COLUMNS
+            print_records("datasets", datasets, columns, arguments.json)
         elif arguments.action == "show":
             _print_dataset(arguments.name, client.get_dataset(arguments.name), arguments.json)
         elif arguments.action == "accept-overlap":
@@ -62,13 +71,27 @@ def run_command(arguments: argparse.Namespace) -> None:
             _delete_dataset(client, arguments)
 
 
-def describe_dataset(name: str, partitions: Sequence[Partition]) -> dict[str, object]:
-    return {
+def describe_dataset(
+    name: str, partitions: Sequence[Partition], min_interval: int | None
+) -> dict[str, object]:
+    """row_count omits the expired rows that are still stored, and nonzero_count includes them."""
+    row_count = sum(partition.summary.row_count for partition in partitions)
+    fields: dict[str, object] = {
         "name": name,
         "partition_count": len(partitions),
-        "row_count": sum(partition.summary.row_count for partition in partitions),
+        "row_count": row_count,
         "nonzero_count": sum(partition.summary.nonzero_count for partition in partitions),
         "feature_count": max((partition.feature_count for partition in partitions), default=0),
+    }
+    counts = count_interval_rows(partitions, min_interval)
+    if (newest := find_newest_interval(counts)) is None:
+        return fields
+    return fields | {
+        "row_count": counts.total(),
+        "first_interval": format_interval(min(counts)),
+        "newest_interval": format_interval(newest),
+        "future_row_count": sum(count for start, count in counts.items() if start > newest),
+        "expired_row_count": row_count - counts.total(),
     }
 
 
@@ -89,6 +112,7 @@ def print_dry_run(
 
 
 def describe_partitions(partitions: Sequence[Partition]) -> list[dict[str, object]]:
+    has_times = any(partition.interval_row_counts for partition in partitions)
     return [
         {
             "name": partition.name,
@@ -98,13 +122,22 @@ def describe_partitions(partitions: Sequence[Partition]) -> list[dict[str, objec
             "negative_sampling_rate": partition.negative_sampling_rate,
             "identity": partition.identity,
             "workers": partition.workers,
+            **(_describe_intervals(partition) if has_times else {}),
         }
         for partition in partitions
     ]
 
 
+def _describe_intervals(partition: Partition) -> dict[str, str | None]:
+    counts = partition.interval_row_counts
+    return {
+        "first_interval": format_interval(counts[0][0]) if counts else None,
+        "last_interval": format_interval(counts[-1][0]) if counts else None,
+    }
+
+
 def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
-    fields = describe_dataset(name, dataset.partitions)
+    fields = describe_dataset(name, dataset.partitions, dataset.min_interval)
     partitions = describe_partitions(dataset.partitions)
     if is_json:
         print_json(fields | {"specification": dataset.specification, "partitions": partitions})

@@ -34,6 +34,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="the files' rows are new, even if they share a path or runs of rows with others",
     )
+    add(
+        "--window",
+        metavar="DURATION",
+        help="keep only the rows of this much event time, such as 168h, up to the newest interval",
+    )
     add("--dry-run", action="store_true", help="print what would change, and change nothing")
     add(
         "--on-workers",
@@ -67,10 +72,11 @@ def run_command(arguments: argparse.Namespace) -> None:
             missing=arguments.missing,
             overwrite=arguments.overwrite,
             append=arguments.append,
+            window=arguments.window,
             dry_run=arguments.dry_run,
         )
         import_seconds = time.monotonic() - start_time
-    fields = describe_dataset(arguments.dataset, result.partitions)
+    fields = describe_dataset(arguments.dataset, result.partitions, result.min_interval)
     if result.missing:
         names = ", ".join(partition.name for partition in result.missing)
         print_message(f"kept {len(result.missing)} partitions whose files are missing: {names}")
@@ -84,6 +90,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         "restored_partition_count": len(result.restored),
         "deleted_partition_count": len(result.deleted),
         "kept_partition_count": len(result.missing),
+        "expired_file_count": result.expired_file_count,
         "absent_columns": sorted(result.absent_columns),
         "import_seconds": import_seconds,
     }

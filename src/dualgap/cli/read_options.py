@@ -6,6 +6,7 @@ from typing import get_args
 import msgspec
 
 from dualgap.errors import InvalidInputError
+from dualgap.schema.durations import DEFAULT_TIME_RESOLUTION
 from dualgap.schema.specification import (
     DEFAULT_HASH_MODULUS,
     DEFAULT_HASHING_VERSION,
@@ -123,6 +124,17 @@ def add_input_arguments(parser: argparse.ArgumentParser) -> None:
         default=0,
         metavar="N",
         help="skip and report up to N invalid rows (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--time-column",
+        metavar="COLUMN",
+        help="the rows' event time, which is no feature: a timestamp, a date, seconds or "
+        "milliseconds since 1970, or a Hive directory. Separate its parts by commas",
+    )
+    parser.add_argument(
+        "--time-resolution",
+        metavar="DURATION",
+        help=f"round event times down to a multiple of this (default: {DEFAULT_TIME_RESOLUTION})",
     )
     add_read_arguments(parser)
 

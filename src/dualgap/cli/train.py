@@ -71,9 +71,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add(
         "--half-life",
-        type=float,
-        metavar="PARTITIONS",
-        help="halve the weight of a partition for every so many newer ones in its dataset",
+        type=_parse_half_life,
+        metavar="DURATION",
+        help="halve a row's weight for every such age of its event time, such as 72h; without a "
+        "unit, halve a partition's weight for every so many newer ones in its dataset",
     )
     add("--no-intercept", action="store_true", help="omit the unpenalized intercept")
 
@@ -152,6 +153,13 @@ def describe_result(job: Job, import_seconds: float, output: Path | None) -> dic
         "output": None if output is None else str(output),
         **({"candidates": fields["candidates"]} if job.candidates else {}),
     }
+
+
+def _parse_half_life(text: str) -> str | float:
+    try:
+        return float(text)
+    except ValueError:
+        return text
 
 
 def _parse_penalties(text: str) -> str | list[str]:

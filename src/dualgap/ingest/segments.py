@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate
 
 import numpy as np
 
@@ -22,8 +22,14 @@ from dualgap.rows.row_identity import (
     merge_sketches,
     sketch_rows,
 )
-from dualgap.rows.sparse_rows import Rows, slice_rows, take_rows
-from dualgap.rows.summary import RowSummary, summarize_rows
+from dualgap.rows.sparse_rows import Rows
+from dualgap.rows.summary import (
+    RowSummary,
+    copy_feature_fields,
+    merge_summaries,
+    summarize_rows,
+    summarize_targets,
+)
 from dualgap.runtime.parallel import run_in_order
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import compute_digest
@@ -82,16 +88,19 @@ def _encode_run(rows: Rows, plan: PartitionPlan, dictionary: Dictionary) -> _Enc
 def _summarize_intervals(
     rows: Rows, summary: RowSummary, plan: PartitionPlan
 ) -> dict[int, RowSummary]:
-    """summary is that of all rows."""
+    """summary is that of all rows. The results omit the features, which no factor changes."""
     if rows.times is None:
         return {}
     intervals, counts = np.unique(rows.times, return_counts=True)
     limit_interval_count(len(intervals), plan)
-    if len(intervals) == 1:
-        return {int(intervals[0]): summary}
-    rows = take_rows(rows, np.argsort(rows.times, kind="stable"))
-    parts = (slice_rows(rows, *bounds) for bounds in pairwise([0, *counts.cumsum()]))
-    return dict(zip(intervals.tolist(), map(summarize_rows, parts), strict=True))
+    summaries = [summary]
+    if len(intervals) > 1:
+        groups = np.split(np.argsort(rows.times, kind="stable"), counts.cumsum()[:-1])
+        margins = np.zeros(rows.row_count) if rows.base_margins is None else rows.base_margins
+        summaries = [summarize_targets(rows.labels[i], rows.weights[i], margins[i]) for i in groups]
+    empty = merge_summaries([])
+    summaries = [copy_feature_fields(empty, item) for item in summaries]
+    return dict(zip(intervals.tolist(), summaries, strict=True))
 
 
 def _pack_segment(runs: list[_EncodedRun], digests: list[int], sketch: RowSketch) -> Segment:

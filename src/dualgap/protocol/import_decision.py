@@ -4,6 +4,7 @@ The rules are those of "Datasets" in docs/operations.md. They use only rows, pat
 command's arguments, never the history of a file or disk.
 """
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -14,14 +15,14 @@ from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol.duplicates import find_overlap, get_rows_key, require_same_sampling_rate
-from dualgap.protocol.intervals import count_interval_rows, find_newest_interval, is_expired
+from dualgap.protocol.intervals import count_interval_rows, is_expired, list_populated_intervals
 from dualgap.protocol.records import Partition
 from dualgap.schema.durations import format_interval
 
 MissingAction = Literal["keep", "delete"]
 MAX_PRINTED_NAME_COUNT = 10
 # A longer gap in the logs is less likely than a file from a machine with a wrong clock.
-MAX_WINDOW_STEP_SECONDS = 30 * 86_400
+MAX_GAP_SECONDS = 30 * 86_400
 
 
 @dataclass(frozen=True)
@@ -149,7 +150,7 @@ def decide_import(
         order = [successors.get(part.identity, part.identity) for part in earlier] + order
     else:
         by_identity |= {key: replace(listed[key], has_alphabetical_order=False) for key in order}
-    min_interval = _move_window(stored, by_identity.values(), rules, min_interval, time_resolution)
+    min_interval = _move_window(by_identity.values(), rules, min_interval, time_resolution)
     if missing := [part for part in missing if not is_expired(part, min_interval)]:
         raise ConflictError(_describe_missing(missing, path_index))
     by_identity = {
@@ -174,7 +175,6 @@ def decide_import(
 
 
 def _move_window(
-    stored: Sequence[Partition],
     partitions: Collection[Partition],
     rules: ImportRules,
     min_interval: int | None,
@@ -184,18 +184,22 @@ def _move_window(
     if rules.window is None:
         return None if rules.replace and rules.missing != "keep" else min_interval
     counts = count_interval_rows(partitions, min_interval) or count_interval_rows(partitions, None)
-    if (newest := find_newest_interval(counts)) is None:
+    if not (intervals := list_populated_intervals(counts)):
         return None
-    previous = find_newest_interval(count_interval_rows(stored, min_interval))
-    max_step = max(rules.window, MAX_WINDOW_STEP_SECONDS)
-    if not rules.replace and previous is not None and newest - previous > max_step:
-        name = next(part.name for part in partitions if newest in dict(part.interval_row_counts))
+    start = intervals[-1] - (rules.window - 1) // resolution * resolution
+    index = bisect_left(intervals, start)
+    kept_count = sum(count for interval, count in counts.items() if interval >= start)
+    gap = intervals[index] - intervals[max(0, index - 1)]
+    if gap > max(rules.window, MAX_GAP_SECONDS) and 2 * kept_count < counts.total():
+        first, previous = intervals[index], intervals[index - 1]
+        name = next(part.name for part in partitions if first in dict(part.interval_row_counts))
         raise ConflictError(
-            f"{name}: {counts[newest]} rows of {format_interval(newest)} would move --window from "
-            f"{format_interval(previous)} past every stored row; omit the files whose times are "
-            "wrong, or pass --replace if they are right"
+            f"{name}: --window would keep only {kept_count} rows from {format_interval(first)} on, "
+            f"and none of the {counts.total() - kept_count} up to {format_interval(previous)}; "
+            "omit the files whose times are wrong, or if they are right, name only those and pass "
+            "--replace"
         )
-    return newest - (rules.window - 1) // resolution * resolution
+    return start
 
 
 def is_inside(partition: Partition, named_paths: Collection[str]) -> bool:

@@ -25,10 +25,15 @@ def count_expired_rows(partition: Partition, min_interval: int | None) -> int:
     return sum(count for start, count in partition.interval_row_counts if start < min_interval)
 
 
+def list_populated_intervals(counts: Counter[int]) -> list[int]:
+    """Return, ascending, the intervals that have more than a few rows."""
+    min_count = MIN_NEWEST_ROW_FRACTION * max(counts.values(), default=0)
+    return sorted(start for start, count in counts.items() if count >= min_count)
+
+
 def find_newest_interval(counts: Counter[int]) -> int | None:
     """Return the interval from which ages count, or None if there is no row with a time."""
-    min_count = MIN_NEWEST_ROW_FRACTION * max(counts.values(), default=0)
-    return max((start for start, count in counts.items() if count >= min_count), default=None)
+    return max(list_populated_intervals(counts), default=None)
 
 
 def is_expired(partition: Partition, min_interval: int | None) -> bool:

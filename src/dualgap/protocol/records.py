@@ -32,7 +32,8 @@ class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
 
     row_digests has the digest of all rows up to the end of each block. It is empty before 0.4.0.
     dictionary is that of all blocks, and empty for blocks of formats 1 and 3.
-    If the rows have several intervals, interval_summaries has one summary for each, ascending.
+    If the rows have several intervals, interval_summaries has a summary for each, ascending,
+    without the fields that depend on features.
     """
 
     blocks: tuple[BlockReference, ...]

@@ -17,6 +17,7 @@ from dualgap.rows.feature_sketch import (
     sketch_features,
 )
 from dualgap.rows.offset_statistics import (
+    Floats,
     OffsetBin,
     Residuals,
     create_offset_bins,
@@ -86,6 +87,10 @@ _WEIGHTED_FIELDS = (
     "base_margin_sum",
     "base_margin_product_sum",
 )
+_FEATURE_FIELDS = (
+    *("nonzero_count", "feature_count", "max_absolute_value", "max_unlisted_value"),
+    *("dense_columns", "large_columns", "feature_sketch"),
+)
 
 
 def get_residuals(summary: RowSummary) -> Residuals:
@@ -125,42 +130,57 @@ def estimate_column_count(summaries: Sequence[RowSummary]) -> int:
 def summarize_rows(rows: Rows) -> RowSummary:
     if rows.row_count == 0:
         return merge_summaries([])
-    label_weights: list[tuple[float, float]] = []
-    labels, weights = rows.labels, rows.weights
-    while len(labels) and len(label_weights) < MAX_LABEL_COUNT:
-        label = float(labels.min())
-        is_larger = labels > label
-        label_weights.append((label, float(weights[~is_larger].sum())))
-        labels, weights = labels[is_larger], weights[is_larger]
-    weighted_labels = rows.weights * rows.labels
     max_value = float(abs(rows.values).max(initial=len(rows.binary_indices) > 0))
     large_columns, max_unlisted_value = _select_large_columns(
         rows.find_column_maxima(MIN_LARGE_VALUE) if max_value > MIN_LARGE_VALUE else (),
         MIN_LARGE_VALUE,
     )
     margins = np.zeros(1) if rows.base_margins is None else rows.base_margins
-    return RowSummary(
-        row_count=rows.row_count,
+    return msgspec.structs.replace(
+        summarize_targets(rows.labels, rows.weights, margins),
         nonzero_count=rows.nonzero_count,
         feature_count=rows.find_max_index() + 1,
-        weight_sum=float(rows.weights.sum()),
-        max_weight=float(rows.weights.max()),
         max_absolute_value=max_value,
-        label_sum=float(weighted_labels.sum()),
-        label_square_sum=float((weighted_labels * rows.labels).sum()),
-        min_label=label_weights[0][0],
-        max_label=float(rows.labels.max()),
-        label_weights=tuple(label_weights),
         dense_columns=_sample_dense_columns(rows),
         large_columns=large_columns,
         max_unlisted_value=max_unlisted_value,
-        base_margin_sum=float((rows.weights * margins).sum()),
-        base_margin_product_sum=float((rows.weights * margins * (margins - 2 * rows.labels)).sum()),
-        max_base_margin=float(abs(margins).max()),
-        residuals=summarize_residuals(rows.labels - margins, rows.weights),
-        offset_bins=create_offset_bins(margins, rows.labels, rows.weights) if margins.any() else (),
         feature_sketch=sketch_features(rows.binary_indices, rows.valued_indices),
     )
+
+
+def summarize_targets(labels: Floats, weights: Floats, margins: Floats) -> RowSummary:
+    """Return the summary of non-empty rows without features. margins are the base margins."""
+    label_weights: list[tuple[float, float]] = []
+    larger_labels, larger_weights = labels, weights
+    while len(larger_labels) and len(label_weights) < MAX_LABEL_COUNT:
+        label = float(larger_labels.min())
+        is_larger = larger_labels > label
+        label_weights.append((label, float(larger_weights[~is_larger].sum())))
+        larger_labels, larger_weights = larger_labels[is_larger], larger_weights[is_larger]
+    weighted_labels = weights * labels
+    return RowSummary(
+        row_count=len(labels),
+        nonzero_count=0,
+        feature_count=0,
+        weight_sum=float(weights.sum()),
+        max_weight=float(weights.max()),
+        max_absolute_value=0.0,
+        label_sum=float(weighted_labels.sum()),
+        label_square_sum=float((weighted_labels * labels).sum()),
+        min_label=label_weights[0][0],
+        max_label=float(labels.max()),
+        label_weights=tuple(label_weights),
+        base_margin_sum=float((weights * margins).sum()),
+        base_margin_product_sum=float((weights * margins * (margins - 2 * labels)).sum()),
+        max_base_margin=float(abs(margins).max()),
+        residuals=summarize_residuals(labels - margins, weights),
+        offset_bins=create_offset_bins(margins, labels, weights) if margins.any() else (),
+    )
+
+
+def copy_feature_fields(source: RowSummary, target: RowSummary) -> RowSummary:
+    """Return target with the fields of source that depend on the rows' features."""
+    return msgspec.structs.replace(target, **{key: getattr(source, key) for key in _FEATURE_FIELDS})
 
 
 def scale_summary(summary: RowSummary, factor: float) -> RowSummary:

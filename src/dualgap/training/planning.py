@@ -14,7 +14,13 @@ from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.rows.feature_sketch import UNKNOWN_SKETCH
 from dualgap.rows.offset_statistics import OffsetBin
 from dualgap.rows.sampling import ClassLabels, add_sampling_offset, correct_summary
-from dualgap.rows.summary import RowSummary, estimate_column_count, merge_summaries, scale_summary
+from dualgap.rows.summary import (
+    RowSummary,
+    copy_feature_fields,
+    estimate_column_count,
+    merge_summaries,
+    scale_summary,
+)
 from dualgap.schema.specification import (
     FeatureSpecification,
     merge_specifications,
@@ -100,6 +106,9 @@ def _create_weighted_plan(
     summary, class_labels = _summarize_partitions(
         partitions, weightings, interval_summaries, options.loss
     )
+    label_weights = dict(summary.label_weights)
+    if tuple(label_weights) == class_labels and not all(label_weights.values()):
+        raise InvalidInputError("the rows that have not expired have only one class")
     summary = replace(summary, offset_bins=offset_bins or summary.offset_bins)
     feature_count = options.features or max(1, *(part.feature_count for part in partitions))
     if feature_count < summary.feature_count:
@@ -317,7 +326,11 @@ def _summarize_partitions(
                 for part in parts
             ]
         summaries += [scale_summary(*pair) for pair in zip(parts, factors, strict=True)]
-    return merge_summaries(summaries), class_labels
+    summary = merge_summaries(summaries)
+    if any(weighting.decay for weighting in weightings):  # Interval summaries omit the features.
+        stored = (replace(part.summary, offset_bins=()) for part in partitions)
+        summary = copy_feature_fields(merge_summaries(stored), summary)
+    return summary, class_labels
 
 
 def _validate_warm_start(

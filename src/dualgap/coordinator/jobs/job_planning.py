@@ -14,7 +14,7 @@ from dualgap.checkpoints.committed_state import (
     read_dense_weights,
 )
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import InvalidInputError, MissingBlobError, UnavailableError
+from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.migrations.offset_sampling import estimate_missing_offset_bins
 from dualgap.protocol import transitions
 from dualgap.protocol.records import Dataset, Job, JobOptions, Root, Version
@@ -53,8 +53,6 @@ async def write_initial_manifest(
     intervals = await term.read_interval_summaries(datasets.values())
     plan_job = partial(create_plan, options, datasets, len(servers), start, intervals)
     plan = await run_blocking(plan_job)
-    if plan.decays:
-        raise InvalidInputError("the workers cannot yet weight the intervals of one partition")
     if bins := await estimate_missing_offset_bins(term, plan):
         plan = await run_blocking(plan_job, bins)
     if start and previous and not (previous.has_verified_sums and _can_retire_rows(term, plan)):
