@@ -20,6 +20,8 @@ MAX_BLOCKS_PER_DATASET = 160_000
 # Each block also costs a worker as much as 150 rows, so among n rows it has at least this times
 # the cube root of n. Few rounds need about 80 blocks per worker (journal/scheduling.md).
 MIN_BLOCK_SIZE_FACTOR = 1.6
+# A job loads many small files together for less than it costs to announce and preload each.
+MAX_SMALL_ANNOUNCEMENT_COUNT, MIN_ANNOUNCED_ROW_COUNT = 256, 2048
 
 
 class SourceFile(msgspec.Struct, frozen=True):
@@ -82,7 +84,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
 class PartitionPlan(msgspec.Struct, frozen=True):
     """How to store one source.
 
-    Its blobs are put with write_sequence, and announced to leader_address.
+    Its blobs are put with write_sequence, and announced to leader_address unless that is empty.
 
     traffic_fraction is a lower bound on the fraction of the import's rows that its writer sends.
     max_invalid_rows applies if it exceeds that of the import.
@@ -160,6 +162,7 @@ def plan_partitions(
     growth = max(1.0, (expected_partitions or 0) / len(row_counts))
     block_count = min(MAX_BLOCKS_PER_PARTITION, MAX_BLOCKS_PER_DATASET / (len(row_counts) * growth))
     min_row_count = MIN_BLOCK_SIZE_FACTOR * math.cbrt(sum(row_counts) * growth)
+    has_many_files = len(new_identities) > MAX_SMALL_ANNOUNCEMENT_COUNT
     return {
         index: PartitionPlan(
             sources[index],
@@ -167,7 +170,9 @@ def plan_partitions(
             float(negative_sampling_rate),
             _choose_rows_per_block(sources[index].estimated_row_count, block_count, min_row_count),
             write_sequence,
-            leader_address,
+            ""
+            if has_many_files and sources[index].estimated_row_count < MIN_ANNOUNCED_ROW_COUNT
+            else leader_address,
             sources[index].estimated_row_count / new_row_count,
         )
         for index, identity in new_identities.items()

@@ -140,7 +140,7 @@ class PartitionWriter:
     async def _send_announcement(self, announcement: AnnounceBlocks) -> None:
         plan, network = self._plan, self._blobs.network
         # With earlier_specification, the rows are only compared, or restore lost ones.
-        if announcement.blocks and not plan.earlier_specification:
+        if announcement.blocks and plan.leader_address and not plan.earlier_specification:
             with contextlib.suppress(DualgapError):  # Preloading only saves time.
                 await network.call(plan.leader_address, announcement, ANNOUNCEMENT_TIMEOUT)
 

@@ -44,9 +44,9 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
     node_id: str
 
 
-class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):
+class DescribeWorkerFiles(Request[list[SourceDescription] | None], frozen=True):
     operation_id: str
-    file: SourceFile
+    files: list[SourceFile]
     options: ReadOptions
 
 

@@ -73,7 +73,8 @@ class RowSketch:
 
     def create_identity(self, specification: FeatureSpecification) -> RowIdentity:
         """Rows that mostly repeat a cycle of features get no anchors: other logs have them too."""
-        anchors = np.trim_zeros(np.union1d(self.samples[:, 1], self.end_anchors))
+        distinct = {*self.samples[:, 1].tolist(), *self.end_anchors.tolist()} - {0}
+        anchors = np.array(sorted(distinct), np.uint64)
         is_cyclic = 2 * np.count_nonzero(self.samples[:, 2] > 1) > len(self.samples)
         head_digests = self.end_anchors[:1].tolist()
         if len(self.first_distinct) == MIN_DISTINCT_COUNT:

@@ -21,7 +21,7 @@ from dualgap.ingest.import_planning import SourceDescription, SourceFile
 from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParserPool, SampleFile
 from dualgap.node.context import NodeContext
 from dualgap.operations.import_requests import (
-    DescribeWorkerFile,
+    DescribeWorkerFiles,
     FileListing,
     ImportWorkerFile,
     ImportWorkerPart,
@@ -35,9 +35,9 @@ from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.stored_blocks import BlockReader
 from dualgap.worker.file_listing import create_listing, locate_path
 
-# A parser process keeps about this many cores busy, until its threads contend for the GIL.
-CORES_PER_PARSER = 2
 READ_TIMEOUT = 60.0
+# A larger part always gets several threads, or the last one would leave most cores idle for long.
+LARGE_PART_BYTE_COUNT = 2**28
 
 
 class ImportDirectory:
@@ -59,17 +59,20 @@ class ImportDirectory:
             return FileListing((), {}, request.paths)
         return await run_blocking(create_listing, self._directory, request.paths)
 
-    async def describe_file(self, request: DescribeWorkerFile) -> SourceDescription:
-        path = self._locate_path(request.file.name)
-        paths = [os.fsencode(format_location(path))]
+    async def describe_files(self, request: DescribeWorkerFiles) -> list[SourceDescription]:
+        paths = await run_blocking(lambda: [self._locate_path(x.name) for x in request.files])
+        names = [os.fsencode(format_location(path)) for path in paths]
         with self._use_pool() as pool:
-            ((file, description),) = await pool.collect_replies(
-                DescribeFiles(paths, request.options, self._context.thread_count)
+            replies = await pool.collect_replies(
+                DescribeFiles(names, request.options, self._count_threads())
             )
-        if file.fingerprint != request.file.fingerprint:
-            raise InvalidInputError(f"{path} was modified during the import")
-        assert description is not None
-        return replace(description, name=request.file.name)
+        descriptions = []
+        for path, listed, (file, description) in zip(paths, request.files, replies, strict=True):
+            if file.fingerprint != listed.fingerprint:
+                raise InvalidInputError(f"{path} was modified during the import")
+            assert description is not None
+            descriptions.append(replace(description, name=listed.name))
+        return descriptions
 
     async def sample_file(self, request: SampleWorkerFile) -> SampleCounts:
         file = self._locate_file(request.file)
@@ -93,15 +96,21 @@ class ImportDirectory:
                 found = await self._reader.read_dictionaries([plan.dictionary], READ_TIMEOUT)
             except MissingBlobError as error:
                 raise ExpiredWriteSequenceError(f"the dictionary is lost: {error}") from None
-            content, thread_count = found[plan.dictionary].content, self._context.thread_count
+            content, thread_count = found[plan.dictionary].content, self._count_threads()
+            if file.byte_count > LARGE_PART_BYTE_COUNT * plan.source.part_count:
+                thread_count = max(thread_count, self._context.thread_count // 2)
             parsing = ParseFile(file, request.options, plan, content, thread_count, part_index)
             return await write_replies(self._blobs, plan, pool.stream_replies(parsing))
+
+    def _count_threads(self) -> int:
+        """Threads contend for the GIL, so they only fill the cores that have no parser."""
+        return math.ceil(self._context.thread_count / self._operation_count)
 
     @contextmanager
     def _use_pool(self) -> Iterator[ParserPool]:
         """The last operation ends the parsers, and releases the dictionaries."""
         assert self._context.fork_parser is not None
-        process_count = math.ceil(self._context.thread_count / CORES_PER_PARSER)
+        process_count = self._context.thread_count
         self._pool = self._pool or ParserPool(process_count, self._context.fork_parser)
         self._operation_count += 1
         try:

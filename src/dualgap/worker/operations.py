@@ -17,7 +17,7 @@ from dualgap.node.leader_link import LeaderLink
 from dualgap.operations.audit_tasks import AuditTasks
 from dualgap.operations.block_groups import RETRY_TIMEOUT, batch_blocks, read_packed_blocks
 from dualgap.operations.import_requests import (
-    DescribeWorkerFile,
+    DescribeWorkerFiles,
     ImportWorkerFile,
     ImportWorkerPart,
     ListWorkerFiles,
@@ -70,7 +70,7 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
     audits = AuditTasks(blobs, block_cache, models, context.thread_count)
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
-        DescribeWorkerFile: files.describe_file,
+        DescribeWorkerFiles: files.describe_files,
         SampleWorkerFile: files.sample_file,
         ImportWorkerFile: files.import_file,
         ImportWorkerPart: files.import_part,

@@ -1,8 +1,9 @@
 """Sources that workers read from their own disks. No row passes through the client."""
 
 import asyncio
+import math
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -16,7 +17,7 @@ from dualgap.ingest.file_parts import FilePart, write_file
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.operations.import_requests import (
-    DescribeWorkerFile,
+    DescribeWorkerFiles,
     FileListing,
     ImportWorkerFile,
     ImportWorkerPart,
@@ -35,6 +36,7 @@ from dualgap.transport.calls import Request
 
 # Per worker, which parses as many of them at once as its cores allow.
 MAX_OPEN_FILES = 16
+MAX_BATCH_FILE_COUNT, MAX_SMALL_FILE_BYTES = 64, 2**20
 ABSENT_WORKER_REMEDY = "drain the worker to import without its files"
 
 
@@ -68,14 +70,14 @@ class WorkerFiles:
         if options != self._options:
             self._options, self._descriptions = options, {}
 
-        async def describe_file(listed: ListedFile) -> None:
-            if listed.file not in self._descriptions:
-                request = DescribeWorkerFile(create_operation_id(), listed.file, options)
-                self._descriptions[listed.file] = await self._run_operation(
-                    locations[listed], request
-                )
+        async def describe_files(batch: list[ListedFile]) -> None:
+            files = [listed.file for listed in batch]
+            request = DescribeWorkerFiles(create_operation_id(), files, options)
+            replies = await self._run_operation(locations[batch[0]], request)
+            self._descriptions.update(zip(files, replies, strict=True))
 
-        await gather_results(map(describe_file, locations))
+        new = {key: item for key, item in locations.items() if key.file not in self._descriptions}
+        await gather_results(map(describe_files, _batch_files(new)))
         copies = defaultdict(list)
         for listed in locations:
             copies[listed.file.name, self._descriptions[listed.file].content_digest].append(listed)
@@ -166,6 +168,18 @@ def _assign_workers(
         workers.sort(key=lambda worker: file_counts[worker.node_id])
         file_counts[workers[0].node_id] += 1
     return locations
+
+
+def _batch_files(locations: Mapping[ListedFile, list[NodeStatus]]) -> Iterator[list[ListedFile]]:
+    """Group small files that the same workers have and the same one reads."""
+    groups = defaultdict(list)
+    for listed, workers in locations.items():
+        groups[workers[0].node_id, frozenset(worker.node_id for worker in workers)].append(listed)
+    for group in groups.values():
+        size = min(MAX_BATCH_FILE_COUNT, math.ceil(len(group) / MAX_OPEN_FILES))
+        small = [listed for listed in group if listed.file.byte_count <= MAX_SMALL_FILE_BYTES]
+        yield from ([listed] for listed in group if listed.file.byte_count > MAX_SMALL_FILE_BYTES)
+        yield from (small[start : start + size] for start in range(0, len(small), size))
 
 
 async def _list_all_files(
