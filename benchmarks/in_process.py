@@ -80,7 +80,9 @@ class InProcessJob:
     ) -> None:
         self.problem, self.blocks, self.best_dual = problem, dict(blocks), 0.0
         self._threads = Threads(thread_count)
-        self.solvers = [WorkerSolver(Threads(worker_thread_count)) for _ in assignment]
+        self.solvers = [
+            WorkerSolver(Threads(worker_thread_count), lambda: True) for _ in assignment
+        ]
         self.packed_blocks = pack_blocks(blocks, self._threads)
         self._last_results: dict[int, StepResult] = {}
         self._round_count = 0

@@ -73,7 +73,7 @@ def test_corrupt_tile_is_not_copied():
     packed = pack_rows(generate_rows(0, 70, 5))
     content = np.frombuffer(bytearray(packed.content), np.uint8)
     space = create_space((), PackedBlock(content.data, packed.dictionary))
-    arguments = space.blocks, space.numbering, space.threads
+    arguments = space.blocks, space.numbering, (), space.threads
     assert create_ranked_copies(*arguments)
     for index in range(64, len(content)):
         content[index] ^= 16

@@ -174,8 +174,8 @@ class FeatureSpace:
         self.update_numberings()
         is_slow = self.numbering.words.nbytes >= _MIN_UNCACHED_BYTE_COUNT
         if is_slow and self.blocks and not self._copies:
-            self._tables = {}
-            self._copies = create_ranked_copies(self.blocks, self.numbering, self.threads)
+            arguments = self.blocks, self.numbering, self.dense_features, self.threads
+            self._tables, self._copies = {}, create_ranked_copies(*arguments)
 
     def create_table(
         self, selection: Sequence[BlockSelection], thread_count: int = 1

@@ -5,7 +5,7 @@ never exceeds its feature, so every array keeps its width.
 """
 
 import copy
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -22,7 +22,7 @@ from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Bytes, Indices, Integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import PackedBlock
-from dualgap.solver.local.numbering import Numbering, replace_by_ranks
+from dualgap.solver.local.numbering import Numbering, find_feature_ranks, replace_by_ranks
 from dualgap.storage.file_maps import find_map
 
 # The columns of an array with a row for each tile. They are addresses, and a number of items.
@@ -30,7 +30,10 @@ _TILE_START, _TILE_END, _ARRAY_START, _ITEM_COUNT = range(4)
 
 
 def create_ranked_copies(
-    blocks: Mapping[int, PackedBlock], numbering: Numbering, threads: Threads
+    blocks: Mapping[int, PackedBlock],
+    numbering: Numbering,
+    dense_features: Sequence[int],
+    threads: Threads,
 ) -> dict[int, PackedBlock]:
     """Return no copy if a tile is corrupt, or has an uncoded entry of a dense feature.
 
@@ -46,12 +49,16 @@ def create_ranked_copies(
         count = _list_features(content, seed, header.row_count, tiles, features[thread])
         if count < 0 or not replace_by_ranks(numbering, features[thread], count):
             return None
+        if len(dense_ranks) and np.isin(features[thread][:count], dense_ranks).any():
+            return None
         _store_ranks(seed, tiles, features[thread])
         result = copy.copy(block)
         result.content, result.address = content[: header.byte_count].data, content.ctypes.data
         result.has_ranks = True
         return result
 
+    dense_ranks = find_feature_ranks(numbering, np.array(dense_features))
+    dense_ranks = dense_ranks[dense_ranks < numbering.feature_count]
     # One allocation gets huge pages.
     ends = np.cumsum([block.header.byte_count + BUFFER_PADDING for block in blocks.values()])
     items = zip(blocks.values(), np.split(np.empty(ends[-1], np.uint8), ends), strict=False)

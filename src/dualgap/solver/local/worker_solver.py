@@ -66,7 +66,7 @@ class WorkerSolver:
     the heap has room for the blocks' rows, whose mapped pages are then released.
     """
 
-    def __init__(self, threads: Threads, can_copy_rows: Callable[[], bool] = lambda: True) -> None:
+    def __init__(self, threads: Threads, can_copy_rows: Callable[[], bool] = lambda: False) -> None:
         self.threads, self._can_copy_rows = threads, can_copy_rows
         self._create_space((), {})
 
