@@ -32,7 +32,7 @@ from dualgap.solver.local.block_table import (
     pack_rows,
 )
 from dualgap.solver.local.feature_space import FeatureSpace
-from dualgap.solver.local.margins import MarginScanner
+from dualgap.solver.local.margins import compute_margins
 from dualgap.solver.local.numbering import EMPTY_NUMBERING, list_features
 from dualgap.solver.local.square_sums import SquareSums
 from dualgap.solver.method.losses import SQUARED
@@ -123,8 +123,8 @@ def test_evaluation_reads_every_entry_and_every_bit(
 
 
 def test_margins_equal_those_of_the_rows(table):
-    scanner = MarginScanner(convert_dense_array(table.weights), 0.25)
-    columns = scanner.compute_margins(list(table.blocks.values()), select_blocks(ALL_KEYS))
+    model = convert_dense_array(table.weights), 0.25, Threads(2)
+    columns = compute_margins(list(table.blocks.values()), select_blocks(ALL_KEYS), *model)
     np.testing.assert_allclose(columns[0], table.matrix @ table.weights + 0.25, atol=1e-12)
     assert np.array_equal(columns[1:], [table.rows.labels, table.rows.weights])
 

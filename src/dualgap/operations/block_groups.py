@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import chain
 
-from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.sampling import correct_rows
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.runtime.concurrency import map_concurrently, run_blocking
@@ -35,16 +34,13 @@ async def read_stored_blocks(source: BlockSource, blocks: Sequence[Block]) -> li
 
 
 async def read_packed_blocks(
-    source: BlockSource,
-    blocks: Sequence[Block],
-    concurrency: int,
-    dictionary: Dictionary | None = None,
+    source: BlockSource, blocks: Sequence[Block], concurrency: int
 ) -> list[PackedBlock]:
-    """Blocks of earlier formats are encoded with dictionary, or with one of their own."""
+    """Blocks of earlier formats are encoded with a dictionary of their own."""
     batches = split_blocks(blocks, READ_BYTE_COUNT)
     parts = await map_concurrently(partial(read_stored_blocks, source), batches, concurrency)
     if not all(block.dictionary for block in chain(*parts)):
-        dictionary = dictionary or await run_blocking(create_local_dictionary, [*chain(*parts)])
+        dictionary = await run_blocking(create_local_dictionary, [*chain(*parts)])
         parts = await map_concurrently(
             lambda part: run_blocking(convert_blocks, part, dictionary), parts, concurrency
         )

@@ -4,7 +4,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from dualgap.model.objective import Objective
-from dualgap.model.sparse_weights import convert_dense_array
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import summarize_rows
 from dualgap.solver.kernels.threads import Threads
@@ -12,7 +11,6 @@ from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.block_table import BlockSelection, Targets, create_table, pack_rows
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.integer_repair import choose_dual_changes
-from dualgap.solver.local.margins import MarginScanner
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.pass_runner import PassRows
 from dualgap.solver.local.scans import UNSET_DUAL
@@ -62,5 +60,4 @@ def load_kernels() -> None:
     space = FeatureSpace((), Threads(2))
     space.add_blocks({0: block})
     space.create_table(selection, 2)
-    MarginScanner(convert_dense_array(np.zeros(4)), 0.0).compute_margins([block], selection)
     decode_shard_state(problem, 0, list(map(shard.encode_part, PARTS)))

@@ -5,17 +5,16 @@ from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
-from itertools import groupby
 from typing import Any
 
 from msgspec.structs import replace
 
 from dualgap.checkpoints.stored_models import ModelCache
-from dualgap.model.metrics import MetricSums, merge_metric_sums, sum_checked_metrics
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
 from dualgap.operations.audit_tasks import AuditTasks
-from dualgap.operations.block_groups import RETRY_TIMEOUT, batch_blocks, read_packed_blocks
+from dualgap.operations.block_groups import RETRY_TIMEOUT
+from dualgap.operations.evaluation_tasks import evaluate_blocks
 from dualgap.operations.import_requests import (
     DescribeWorkerFiles,
     ImportWorkerFile,
@@ -27,24 +26,18 @@ from dualgap.operations.worker_calls import POLL_SECONDS, run_operation
 from dualgap.operations.worker_operations import (
     AuditShard,
     AuditSplit,
-    BlockMetrics,
     EvaluateVersion,
     SplitResult,
     SumLosses,
 )
 from dualgap.protocol.api import NodeStatus
-from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.runtime.concurrency import (
     has_task_failed,
-    map_concurrently,
-    run_blocking,
     start_shared_task,
 )
 from dualgap.solver.certificate.audit import ShardAudit
-from dualgap.solver.local.block_table import BlockSelection, PackedBlock
-from dualgap.solver.local.margins import MarginScanner
+from dualgap.solver.kernels.threads import Threads
 from dualgap.storage.block_cache import BlockCache
-from dualgap.training.manifest import Block
 from dualgap.training.memory import MAX_MEMORY_FRACTION
 from dualgap.transport.calls import Access, Network
 from dualgap.worker.import_directory import ImportDirectory
@@ -74,7 +67,9 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
         SampleWorkerFile: files.sample_file,
         ImportWorkerFile: files.import_file,
         ImportWorkerPart: files.import_part,
-        EvaluateVersion: partial(_evaluate_version, models, block_cache, context.thread_count),
+        EvaluateVersion: partial(
+            evaluate_blocks, models, block_cache, Threads(context.thread_count)
+        ),
         SumLosses: audits.sum_losses,
         AuditShard: partial(_audit_shard, context.network, audits),
     }
@@ -138,25 +133,3 @@ async def _audit_shard(network: Network, audits: AuditTasks, request: AuditShard
 
     updates = [partial(read_update, *source) for source in request.splits]
     return await audits.audit_shard(request.splits[0][1].manifest, request.shard_index, updates)
-
-
-async def _evaluate_version(
-    models: ModelCache, block_cache: BlockCache, thread_count: int, request: EvaluateVersion
-) -> BlockMetrics:
-    def sum_batch(blocks: list[Block], packed: list[PackedBlock]) -> MetricSums:
-        selection = [BlockSelection(block.key, decay=block.decay) for block in blocks]
-        columns = scanner.compute_margins(packed, selection)
-        margins, labels, weights = columns if columns[2].all() else columns[:, columns[2] > 0]
-        rate = blocks[0].negative_sampling_rate if request.class_labels else 1.0
-        return sum_checked_metrics(model, (margins, labels, weights), rate)
-
-    async def evaluate_batch(blocks: list[Block]) -> MetricSums:
-        packed = await read_packed_blocks(block_cache, blocks, 1, EMPTY_DICTIONARY)
-        return await run_blocking(sum_batch, blocks, packed)
-
-    runs = groupby(request.blocks, lambda block: block.negative_sampling_rate)
-    batches = [batch for _, blocks in runs for batch in batch_blocks(blocks)]
-    async with models.open_model(request.version) as model:
-        scanner = MarginScanner(model.sparse_weights, model.intercept)
-        parts = await map_concurrently(evaluate_batch, batches, thread_count + 1)
-    return BlockMetrics(model.metadata, await run_blocking(merge_metric_sums, parts))

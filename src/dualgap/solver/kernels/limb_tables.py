@@ -20,6 +20,7 @@ from dualgap.solver.kernels.codecs import (
 MISSING = np.uint32(2**32 - 1)
 _LOOKAHEAD = 32
 _MAX_NEW_ROW_FRACTION = 0.25
+_MAX_MERGE_RATIO = 16
 
 
 class LimbTable(NamedTuple):
@@ -93,12 +94,17 @@ class TableSum:
         if not self._new_rows:
             return
         tables, self._new_rows, self._new_row_count = [self._table, *self._new_rows], [], 0
-        indices = merge_indices(tables)
+        tables = [table for table in tables if len(table.indices)]
+        indices = merge_indices(tables) if len(tables) > 1 else tables[0].indices
         self._table = LimbTable(
             indices, [np.zeros(len(indices), np.int64) for _ in tables[0].limbs]
         )
         for table in tables:
-            ranks = indices.searchsorted(table.indices).astype(np.uint32)
+            # A merge reads all indices, and a search about 20 for each of the table's.
+            if _MAX_MERGE_RATIO * len(table.indices) > len(indices):
+                ranks = find_ranks(table.indices, indices)
+            else:
+                ranks = indices.searchsorted(table.indices).astype(np.uint32)
             for sums, limb in zip(self._table.limbs, table.limbs, strict=True):
                 add_limb(sums, ranks, limb, 1)
 

@@ -17,6 +17,7 @@ from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
 from dualgap.solver.local.pass_runner import Clock, choose_call_size
 from dualgap.solver.local.scans import (
     EVALUATION,
+    MARGINS,
     MAX_WEIGHT,
     MIN_WEIGHT,
     NO_TERMS,
@@ -107,6 +108,12 @@ class BlockScanner:
             self._scan._replace(duals=duals, repair=repair), clock
         )
         return count, row_sums[:SUM_COUNT]
+
+    def compute_margins(self) -> Floats:
+        """Return Scan.columns."""
+        columns = np.empty((3, self.table.first_rows[-1]))
+        self._scan_blocks(self._scan._replace(kind=MARGINS, columns=columns))
+        return columns
 
     def compute_slack_factor(self, duals: Integers) -> Floats:
         """Return the triangular factor of the dense rows sqrt(weight_i * slack_i) * x_i."""

@@ -34,8 +34,8 @@ from dualgap.solver.local.decoder import decode_chunk, list_uncoded_items
 from dualgap.solver.local.numbering import NumberingBuilder
 from dualgap.solver.local.windows import stream_parts
 
-# A chunk that Python decodes repays the call, and still fits in the cache.
-_PART_TILE_COUNT = 256
+# A part is long enough that threads rarely wait for Python. A decoded one still fits in the cache.
+_MARKED_TILE_COUNT, _COUNTED_TILE_COUNT = 2048, 128
 # The tiles are counted in up to every eighth part, but in at least this many tiles.
 _MAX_SAMPLE_STRIDE, _MIN_SAMPLE_TILE_COUNT = 8, 2**16
 
@@ -48,24 +48,25 @@ class TableRows(NamedTuple):
     selection: Sequence[BlockSelection]
 
 
-def map_chunks(
+def _map_chunks(
     rows: TableRows,
     read_chunk: Callable[[Visits, int, Chunk], int],
     threads: Threads,
-    stride: int = 1,
+    tile_count: int,
+    stride: int,
 ) -> None:
-    """Visit every stride-th part of the rows. read_chunk returns the index of the next visit."""
+    """Visit every stride-th part of tile_count tiles. read_chunk returns the next start."""
 
     def read_part(thread: int, first: int) -> None:
         if thread not in chunks:
-            chunks[thread] = create_chunk(rows.table, min(len(tiles), _PART_TILE_COUNT))
-        visits, start = Visits(tiles[first : first + _PART_TILE_COUNT]), 0
+            chunks[thread] = create_chunk(rows.table, min(len(tiles), tile_count))
+        visits, start = Visits(tiles[first : first + tile_count]), 0
         while start < len(visits.tiles):
             start = read_chunk(visits, start, chunks[thread])
             check_chunk(chunks[thread], rows.selection)
 
     tiles, chunks = list_tiles(rows.table.first_rows), dict[int, Chunk]()
-    step = stride * _PART_TILE_COUNT
+    step = stride * tile_count
     firsts = (tiles[::step] >> TILE_SHIFT).tolist()
     with closing(stream_parts(rows.blocks, zip(firsts, itertools.count(0, step)))) as parts:
         threads.deal_items(read_part, parts, len(firsts))
@@ -91,7 +92,7 @@ def mark_features(
             valued.add_features(features & np.uint32(TARGET_MASK))
         return start
 
-    map_chunks(rows, mark_chunk, threads)
+    _map_chunks(rows, mark_chunk, threads, _MARKED_TILE_COUNT, 1)
 
 
 def count_tiles(rows: TableRows, counts: Indices, max_count: int, threads: Threads) -> None:
@@ -105,7 +106,7 @@ def count_tiles(rows: TableRows, counts: Indices, max_count: int, threads: Threa
     table = rows.table._replace(has_dense_values=False)
     sample_count = int(table.first_rows[-1]) // (TILE_ROW_COUNT * _MIN_SAMPLE_TILE_COUNT)
     stride = max(1, min(_MAX_SAMPLE_STRIDE, sample_count))
-    map_chunks(rows, count_chunk, threads, stride)
+    _map_chunks(rows, count_chunk, threads, _COUNTED_TILE_COUNT, stride)
 
 
 @compile_kernel()

@@ -68,7 +68,7 @@ from dualgap.solver.parameters import DualRepair
 
 # The dual of a row that no job has seen.
 UNSET_DUAL = -(2**62)
-EVALUATION, SLACK_FACTOR, SQUARE_SUMS, STATISTICS = range(4)
+EVALUATION, MARGINS, SLACK_FACTOR, SQUARE_SUMS, STATISTICS = range(5)
 # The elements of ThreadSums.terms. A square is weight_i * x_ij^2 of a valued entry. The sum has
 # the sign of the scan, the minima are of positive terms, and the maxima of subtracted ones.
 SIGNED_WEIGHT_SUM, MIN_WEIGHT, MIN_SQUARE, MAX_WEIGHT, MAX_SQUARE = range(5)
@@ -108,6 +108,7 @@ class Scan(NamedTuple):
     """What all threads have in common. The row sums are for the duals after repair.
 
     Threads add to the square sums without atomics: a lost addition only shortens some steps.
+    columns receives the margin, the label and the weight of each row.
     """
 
     kind: int
@@ -123,6 +124,7 @@ class Scan(NamedTuple):
     limbs: Limbs = Limbs()
     squares: Singles = np.zeros(0, np.float32)
     slot_squares: Floats = np.zeros(0)
+    columns: Floats = np.zeros((3, 0))
 
 
 class ThreadSums(NamedTuple):
@@ -165,6 +167,8 @@ def scan_tiles(
                 _add_margins(weights, weights.doubles, chunk, start, size, batch)
             if scan.kind == EVALUATION:
                 add_row_sums(settings, scan.repair, size, batch, sums.row_sums)
+            elif scan.kind == MARGINS:
+                _store_columns(chunk, start, size, batch, scan.columns)
             elif scan.kind == SLACK_FACTOR:
                 _compute_slacks(settings.loss, size, batch)
                 _add_weighted_rows(batch, SCRATCH, size, dense, sums.factor)
@@ -177,7 +181,7 @@ def scan_tiles(
 
 
 @compile_inline_subroutine
-def get_entries(chunk: Chunk, kind: int, row: int, row_count: int) -> tuple[Any, Any]:
+def _get_entries(chunk: Chunk, kind: int, row: int, row_count: int) -> tuple[Any, Any]:
     """Return the range of the items of row_count rows in a list."""
     ends = chunk.ends
     return np.uint64(ends[kind, np.uint64(row)]), np.uint64(ends[kind, np.uint64(row + row_count)])
@@ -212,13 +216,13 @@ def _finish_prefetches(
 ) -> None:
     for entry in range(*cursor):
         _prefetch_row(shared, chunk.shared[entry])
-    for entry in range(*get_entries(chunk, VALUED_ENDS, start, size)):
+    for entry in range(*_get_entries(chunk, VALUED_ENDS, start, size)):
         if chunk.valued[entry] >= SHARED:
             _prefetch_row(slots, chunk.valued[entry] - SHARED)
 
 
 @compile_inline_subroutine
-def sum_private_group(chunk: Chunk, entry: Any, weights: Floats) -> float:
+def _sum_private_group(chunk: Chunk, entry: Any, weights: Floats) -> float:
     numbers = chunk.private
     pair: float = weights[numbers[entry]] + weights[numbers[entry + np.uint64(1)]]
     other: float = weights[numbers[entry + np.uint64(2)]] + weights[numbers[entry + np.uint64(3)]]
@@ -226,9 +230,9 @@ def sum_private_group(chunk: Chunk, entry: Any, weights: Floats) -> float:
 
 
 @compile_inline_subroutine
-def get_groups(chunk: Chunk, row: int) -> tuple[Any, Any, Any]:
+def _get_groups(chunk: Chunk, row: int) -> tuple[Any, Any, Any]:
     """Return the range of the first entries of a row's private groups."""
-    first, stop = get_entries(chunk, PRIVATE_ENDS, row, 1)
+    first, stop = _get_entries(chunk, PRIVATE_ENDS, row, 1)
     return first, stop, np.uint64(PRIVATE_GROUP_SIZE)
 
 
@@ -237,23 +241,31 @@ def _add_margins(
     weights: ScanWeights, shared: Any, chunk: Chunk, start: int, size: int, batch: Floats
 ) -> None:
     private, slots = weights.private, weights.slots
-    cursor = get_entries(chunk, SHARED_ENDS, start, size)
+    cursor = _get_entries(chunk, SHARED_ENDS, start, size)
     for index in range(size):
         margin = 0.0
-        for entry in range(*get_groups(chunk, start + index)):
+        for entry in range(*_get_groups(chunk, start + index)):
             cursor = _prefetch_group(chunk, entry, private, cursor, shared)
-            margin += sum_private_group(chunk, entry, private)
+            margin += _sum_private_group(chunk, entry, private)
         batch[MARGIN + index] += margin
     _finish_prefetches(chunk, start, size, cursor, shared, slots)
     for index in range(size):
         margin = 0.0
-        for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
+        for entry in range(*_get_entries(chunk, SHARED_ENDS, start + index, 1)):
             margin += shared[chunk.shared[entry]]
-        for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
+        for entry in range(*_get_entries(chunk, VALUED_ENDS, start + index, 1)):
             target = chunk.valued[entry]
             weight = private[target] if target < SHARED else slots[np.uint64(target - SHARED)]
             margin += chunk.values[entry] * weight
         batch[MARGIN + index] += margin
+
+
+@compile_subroutine
+def _store_columns(chunk: Chunk, start: int, size: int, batch: Floats, columns: Floats) -> None:
+    for index in range(size):
+        position = np.uint64(chunk.positions[np.uint64(start + index)])
+        columns[0, position], columns[1, position] = batch[MARGIN + index], batch[LABEL + index]
+        columns[2, position] = batch[WEIGHT + index]
 
 
 @compile_subroutine
@@ -284,7 +296,7 @@ def _measure_terms(
         weight = batch[WEIGHT + index]
         total, max_weight = total + weight, max(max_weight, weight)
         min_weight = min(min_weight, weight if weight > 0 else np.inf)
-        for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
+        for entry in range(*_get_entries(chunk, VALUED_ENDS, start + index, 1)):
             square = weight * chunk.values[entry] ** 2
             max_square = max(max_square, square)
             min_square = min(min_square, square if square > 0 else np.inf)
@@ -299,19 +311,19 @@ def _measure_terms(
 def _add_squares(
     scan: Scan, chunk: Chunk, start: int, size: int, sign: float, batch: Floats, private: Floats
 ) -> None:
-    cursor, binary = get_entries(chunk, SHARED_ENDS, start, size), private[0]
+    cursor, binary = _get_entries(chunk, SHARED_ENDS, start, size), private[0]
     for index in range(size):
         weight = sign * batch[WEIGHT + index]
-        for entry in range(*get_groups(chunk, start + index)):
+        for entry in range(*_get_groups(chunk, start + index)):
             cursor = _prefetch_group(chunk, entry, binary, cursor, scan.squares)
             for lane in range(PRIVATE_GROUP_SIZE):
                 binary[chunk.private[entry + np.uint64(lane)]] += weight
     _finish_prefetches(chunk, start, size, cursor, scan.squares, scan.slot_squares)
     for index in range(size):
         weight = sign * batch[WEIGHT + index]
-        for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
+        for entry in range(*_get_entries(chunk, SHARED_ENDS, start + index, 1)):
             scan.squares[chunk.shared[entry]] += np.float32(weight)
-        for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
+        for entry in range(*_get_entries(chunk, VALUED_ENDS, start + index, 1)):
             target, square = chunk.valued[entry], weight * chunk.values[entry] ** 2
             if target < SHARED:
                 private[1, target] += square
@@ -374,10 +386,10 @@ def _start_duals(
 def _add_private_sums(
     chunk: Chunk, start: int, size: int, batch: Floats, private: Integers, shared: Limbs
 ) -> None:
-    cursor = get_entries(chunk, SHARED_ENDS, start, size)
+    cursor = _get_entries(chunk, SHARED_ENDS, start, size)
     for index in range(size):
         dual, upper, lower = _get_coefficients(batch, index)
-        for entry in range(*get_groups(chunk, start + index)):
+        for entry in range(*_get_groups(chunk, start + index)):
             cursor = _prefetch_group(chunk, entry, private, cursor, shared.binary)
             for lane in range(PRIVATE_GROUP_SIZE):
                 number = np.int64(chunk.private[entry + np.uint64(lane)])
@@ -397,7 +409,7 @@ def _add_shared_sums(
     for index in range(size):
         dual, upper, lower = _get_coefficients(batch, index)
         channel, limit = (UPPER_CHANNEL, upper) if upper else (LOWER_CHANNEL, lower)
-        for entry in range(*get_entries(chunk, SHARED_ENDS, start + index, 1)):
+        for entry in range(*_get_entries(chunk, SHARED_ENDS, start + index, 1)):
             upcoming = _LIMBS_SIZE * chunk.shared[np.uint64(min(last, np.int64(entry) + 8))]
             prefetch_address(address + upcoming, True)
             prefetch_address(address + upcoming + _LIMBS_SIZE - 1, True)
@@ -423,7 +435,7 @@ def _add_valued_sums(
 ) -> None:
     statistics = scan.statistics
     for index in range(size):
-        for entry in range(*get_entries(chunk, VALUED_ENDS, start + index, 1)):
+        for entry in range(*_get_entries(chunk, VALUED_ENDS, start + index, 1)):
             target, value = chunk.valued[entry], chunk.values[entry]
             sums = private if target < SHARED else scan.limbs.valued
             is_cross_thread = scan.settings.is_cross_thread and target >= SHARED
