@@ -121,8 +121,8 @@ fuse_multiply_add: Callable[[float, float, float], float] = intrinsic(_type_mult
 # prefetch_address(address, is_write) never faults. With is_write, which must be a constant, it
 # takes the line from other cores before it is needed.
 prefetch_address: Callable[[Any, bool], None] = intrinsic(prefer_literal=True)(_type_prefetch)
-# prevent_unrolling() emits no instruction, but LLVM does not unroll a loop that calls it. An unrolled
-# loop over the few entries of a row mispredicts its exit twice.
+# prevent_unrolling() emits no instruction, but LLVM does not unroll a loop that calls it. An
+# unrolled loop over the few entries of a row mispredicts its exit twice.
 prevent_unrolling: Callable[[], None] = intrinsic(_type_unrolling_barrier)
 # get_element_address(array, index) locates array.flat[index], with a constant stride.
 get_element_address: Callable[[Any, Any], int] = intrinsic(_type_element_address)

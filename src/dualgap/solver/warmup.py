@@ -13,6 +13,7 @@ from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.integer_repair import choose_dual_changes
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.pass_runner import PassRows
+from dualgap.solver.local.ranked_copies import create_ranked_copies
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
 from dualgap.solver.method.frequent_columns import count_frequent_columns
@@ -60,4 +61,5 @@ def load_kernels() -> None:
     space = FeatureSpace((), Threads(2))
     space.add_blocks({0: block})
     space.create_table(selection, 2)
+    create_ranked_copies(space.blocks, space.numbering, (), space.threads)
     decode_shard_state(problem, 0, list(map(shard.encode_part, PARTS)))

@@ -132,7 +132,10 @@ class BlockTable(NamedTuple):
 
 
 class _DictionaryTables(NamedTuple):
-    """A dense feature is listed if it is not a column, and uncoded if it is not a code either."""
+    """A dense feature is listed if it is not a column, and uncoded if it is not a code either.
+
+    The target of each code below identity_count is that code plus 1.
+    """
 
     targets: Indices
     numbers: Floats

@@ -177,6 +177,10 @@ class FeatureSpace:
             arguments = self.blocks, self.numbering, self.dense_features, self.threads
             self._tables, self._copies = {}, create_ranked_copies(*arguments)
 
+    def discard_copies(self) -> None:
+        if self._copies:
+            self._tables, self._copies = {}, {}
+
     def create_table(
         self, selection: Sequence[BlockSelection], thread_count: int = 1
     ) -> BlockTable:

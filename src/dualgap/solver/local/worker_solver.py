@@ -156,7 +156,9 @@ class WorkerSolver:
         """Do the work of prepare_step, unless it has been done with these arguments."""
         self.number_features(problem.dense_features)
         self._square_sums.select_blocks(selection, problem.class_labels or (0.0, 1.0))
-        if self._uncopied_pass_count == 0 and self._can_copy_rows():
+        if not self._can_copy_rows():
+            self._space.discard_copies()
+        elif self._uncopied_pass_count == 0:
             self._space.copy_blocks()
             self._uncopied_pass_count = -1
         inputs = self._space.generation, problem, payloads, selection, last_updates, change_scale
