@@ -20,7 +20,10 @@ def compute_deadlines(seconds, worker_count, phase="pass", last_weight=1.0):
         is_evaluation=phase == "evaluation",
         parameters=SimpleNamespace(kind=StepKind.SOLVE),
     )
-    groups = {str(index): (create_group("state", [index]),) for index in range(worker_count)}
+    groups = {
+        str(index): (replace(create_group("state", [index]), worker_id=str(index)),)
+        for index in range(worker_count)
+    }
     attempt, weights = Attempt(request, groups), dict.fromkeys(groups, 1.0)
     weights[str(worker_count - 1)] = last_weight
     times = AttemptTimes(attempt, Timing(None, 0.0), weights, worker_count)

@@ -64,9 +64,6 @@ class AttemptTimes:
         pending = [key for key in attempt.pending_tasks if key in attempt.groups]
         if not pending or count - len(pending) < count_quorum(count):
             return Deadlines()
-        if request.is_evaluation and count - len(attempt.groups) >= count_quorum(count):
-            # These few workers were late in the pass, and all others are idle.
-            return Deadlines(late_seconds=NOISE_SECONDS)
         median = self._estimate_median(len(pending)) * max(self._weights[key] for key in pending)
         deadline = compute_deadline(median, len(pending), count)
         limit = max(deadline, SCAN_LIMIT_FACTOR * median + NOISE_SECONDS)
@@ -79,7 +76,7 @@ class AttemptTimes:
             late = max(limit, self._last_report_time) + deadline - median
             late += statistics.median(self._sending_seconds or [0.0])
             late = max(late, self._timing.get_stall_seconds())
-            if any(len(attempt.groups[key]) > 1 for key in pending):
+            if any(map(attempt.has_moved_blocks, pending)):
                 late *= 2  # No time limit interrupts the preparation of blocks that have moved.
         return Deadlines(limit, max(late, 2 * self._obstruction_time))
 

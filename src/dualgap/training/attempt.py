@@ -98,6 +98,9 @@ class Attempt:
     def exclude_task(self, task_id: str) -> None:
         self.pending_tasks.pop(task_id, None)
 
+    def has_moved_blocks(self, worker_id: str) -> bool:
+        return any(group.worker_id != worker_id for group in self.groups[worker_id])
+
     def count_included_workers(self) -> int:
         return len({self.tasks[task_id].worker_id for task_id in self.included})
 

@@ -252,3 +252,22 @@ def test_certificate_does_not_wait_beyond_the_time_limit(monkeypatch, factor):
     draw_seconds = ProcessLoop._draw_blocking_seconds
     monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
     require_evaluation_without_straggler(monkeypatch, factor)
+
+
+def test_others_evaluate_the_rows_that_a_slow_worker_omits_from_passes(monkeypatch):
+    """Each pass lacks another worker, so every fifth model needs an evaluation."""
+    experiment = Experiment(monkeypatch)
+
+    def stall_next_worker(source, target, name):
+        round_count = experiment.states[-1].jobs[-1].round_count if name == "RunAttempt" else 0
+        return STALL_SECONDS * (0 < round_count < 7 and target == f"worker-{round_count}")
+
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=1e-6)
+        assert [record.unevaluated_block_count > 0 for record in rounds[2:7]].count(False) == 1
+        seconds = sorted(record.phase_seconds["workers"] for record in rounds[2:7])
+        assert seconds[-1] < seconds[0] + 0.15
+
+    experiment.cluster.bus.rules.append(stall_next_worker)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids

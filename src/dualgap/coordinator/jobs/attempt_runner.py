@@ -22,6 +22,9 @@ from dualgap.training.attempt import NO_WORKER, Attempt, Task
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import Phase, RunAttempt
 
+# If a worker has completed less of a pass, others evaluate its rows without waiting for it.
+SLOW_FRACTION = 0.5
+
 
 class AttemptRunner:
     def __init__(
@@ -35,6 +38,8 @@ class AttemptRunner:
         self._feedback = feedback
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
         self._notices = TaskSet()
+        # The base of the last pass, and its slow workers.
+        self._slow_ids: dict[Digest, list[str]] = {}
 
     async def run_phase(
         self,
@@ -119,7 +124,7 @@ class AttemptRunner:
         median = statistics.median_low(work.values() or [1.0])
         weights = {key: max(1.0, value / median) for key, value in work.items()}
         # Workers first read the duals of blocks that have moved, so earlier times do not apply.
-        has_moved = any(len(groups) > 1 for groups in attempt.groups.values())
+        has_moved = any(map(attempt.has_moved_blocks, attempt.groups))
         is_solve = request.phase == "pass" and request.parameters.kind == StepKind.SOLVE
         # An evaluation does a part of the work of a pass.
         is_predicted = (is_solve or request.is_evaluation) and not has_moved
@@ -140,8 +145,12 @@ class AttemptRunner:
             )
         attempt_times = AttemptTimes(attempt, timing, weights, len(owned))
         runner = TaskRunner(self._term, pool, self._shards, attempt, attempt_times, self._notices)
-        seconds = await runner.run_tasks(requests)
+        seconds = await runner.run_tasks(requests, self._slow_ids.get(request.base, ()))
         attempt.deadline_seconds = max(timing.get_deadline_seconds(), 2 * seconds)
+        if request.phase == "pass":
+            fractions = {key: item.completed_fraction for key, item in attempt.reports.items()}
+            slow_ids = [key for key in attempt.groups if fractions.get(key, 0) < SLOW_FRACTION]
+            self._slow_ids = {request.base: slow_ids}
         if is_solve:
             times = [
                 extrapolate_seconds(item) / weights[key] for key, item in attempt.reports.items()

@@ -1,9 +1,10 @@
 """Calls the tasks of one attempt until it closes. In a scan, others finish late workers' blocks."""
 
 import asyncio
+import logging
 import math
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -26,6 +27,7 @@ from dualgap.training.messages import (
 )
 from dualgap.transport.calls import Request
 
+logger = logging.getLogger(__name__)
 # A shorter time limit is announced once it is below this fraction of the last one.
 REVISION_FRACTION = 0.9
 # Each of the last reports is examined at once, and earlier ones at the next tick.
@@ -60,8 +62,12 @@ class TaskRunner:
         self._revision = ReviseAttempt(attempt.request.attempt_id, 0, math.inf, addresses)
         self._start_times = term.context.get_monotonic_time(), term.membership.time
 
-    async def run_tasks(self, requests: Mapping[str, RunAttempt]) -> float:
-        """Return the last finite time at which an owner would have been late, or 0."""
+    async def run_tasks(self, requests: Mapping[str, RunAttempt], slow_ids: Iterable[str]) -> float:
+        """Return the last finite time at which an owner would have been late, or 0.
+
+        In a scan, the workers of slow_ids are late from the start.
+        """
+        self._late_ids.update(slow_ids)
         attempt, pool, late_seconds = self._attempt, self._pool, 0.0
         limit = max((item.time_limit_seconds for item in requests.values()), default=math.inf)
         self._revision = replace(self._revision, time_limit_seconds=limit)
@@ -172,6 +178,7 @@ class TaskRunner:
             self._start_backup(attempt.tasks[owner_id], ())
         else:
             return False
+        logger.info("backup_tasks_started task=%s blocks=%d", task_id, len(block_ids))
         attempt.divided_ids.add(task_id)
         return True
 
