@@ -15,7 +15,9 @@ from dualgap.storage.digests import compute_digest
 from tests.storage.fakes import use_virtual_time
 
 SEGMENT_COUNT = 10
-PLAN = PartitionPlan(SourceDescription("rows", "", FeatureSpecification(), 10, 0), "id", 1.0, 1, 0)
+PLAN = PartitionPlan(
+    SourceDescription("rows", "", FeatureSpecification(), 10, 0), "id", 1.0, 1, 0, "leader"
+)
 
 
 class SlowBlobs(BlobClient):

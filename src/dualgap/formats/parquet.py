@@ -189,7 +189,12 @@ class ParquetSource(Source):
 
         If that succeeds, the first file ends after the start of the footer's last column chunk.
         """
-        offset, metadata = 0, self._metadata
+        offset, metadata, path = 0, self._metadata, self.request.path
+        is_small = not isinstance(path, RemotePath) and path.stat().st_size < READ_BUFFER_BYTE_COUNT
+        if is_small:  # Searching all of it is faster than finding that offset.
+            with path.open("rb") as stream:
+                if stream.read().count(SIGNATURE) <= 2:
+                    return
         if indices := [index for index, group in enumerate(groups) if group.num_rows][-1:]:
             with (
                 contextlib.suppress(OSError, pa.ArrowException),
@@ -198,7 +203,7 @@ class ParquetSource(Source):
                 # This raises for corrupt metadata, for which column() would abort the process.
                 if next(file.iter_batches(1, indices, file.schema_arrow.names[-1:], False), None):
                     offset = groups[indices[0]].column(metadata.num_columns - 1).data_page_offset
-        with self.request.path.open("rb") as stream:
+        with path.open("rb") as stream:
             byte_count = stream.seek(0, os.SEEK_END)
             for start in range(offset, byte_count, READ_BUFFER_BYTE_COUNT):
                 stream.seek(start)

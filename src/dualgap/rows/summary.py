@@ -262,7 +262,10 @@ def _sample_dense_columns(rows: Rows) -> tuple[DenseColumn, ...]:
     features, ranks, counts = np.unique(indices, return_inverse=True, return_counts=True)
     means = np.bincount(ranks, values) / counts
     deviations = np.sqrt(np.bincount(ranks, (values - means[ranks]) ** 2) / counts)
-    is_frequent = counts > _MIN_VALUED_DENSITY * sample_count
+    min_densities = np.where(
+        (means == 1) & (deviations == 0), _MIN_BINARY_DENSITY, _MIN_VALUED_DENSITY
+    )
+    is_frequent = counts > min_densities * sample_count
     fields = features, counts * (rows.row_count / sample_count), means, deviations
     columns = map(DenseColumn, *(field[is_frequent].tolist() for field in fields))
     return _select_dense_columns(columns, rows.row_count)

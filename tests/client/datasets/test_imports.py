@@ -233,3 +233,16 @@ def test_nested_lists_and_single_identity_are_accepted(shared_client, unique_nam
     shared_client.delete_dataset(unique_name, first.identity)
     assert shared_client.get_dataset(unique_name).partitions == (second,)
     assert second.feature_count == 3
+
+
+def test_only_the_small_files_among_many_are_not_announced():
+    def list_addresses(row_counts):
+        sources = [
+            SourceDescription("rows", str(index), FeatureSpecification(), row_count, 0)
+            for index, row_count in enumerate(row_counts)
+        ]
+        plans = plan_partitions(sources, [], 1.0, None, 0, "leader")
+        return [plan.leader_address for plan in plans.values()]
+
+    assert list_addresses([200] * 10) == ["leader"] * 10
+    assert list_addresses([200] * 300 + [10**5]) == [""] * 300 + ["leader"]
