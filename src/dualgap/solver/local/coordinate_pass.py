@@ -176,6 +176,9 @@ def visit_tiles(
             shuffle_chunk(chunks[0], call.shuffle_seed + first, chunks[1])
         chunk = chunks[1 if call.shuffle_seed else 0]
         count = chunk.status[ROW_COUNT]
+        for entry in range(_ENTRY_DISTANCE):
+            _prefetch_record(records.words, chunk.shared[entry] * (4 if records.is_wide else 2))
+            _prefetch_record(state.private, chunk.private[entry])
         for start in range(0, count, BATCH_SIZE):
             size = min(BATCH_SIZE, count - start)
             load_batch(settings.rows, chunk, start, size, duals, model.weights, batch, dense)

@@ -40,6 +40,7 @@ Clock = Callable[[], float]
 
 # The rows of a tile are correlated, and with few tiles the local model would follow one at a time.
 # A worker with fewer rows than the first therefore shuffles the rows of this many random tiles.
+# So does every revisit, which would otherwise repeat the order within each tile many times.
 _MIN_UNSHUFFLED_ROW_COUNT, _SHUFFLED_TILE_COUNT = 2**18, 32
 # A kernel call processes at least this many rows, which repays the call, and at most this many.
 MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 2048, 65_536, 128
@@ -83,30 +84,28 @@ class PassRunner:
             slopes=np.pad(model.slopes, padding),
             gain=thread_count * model.gain,
         )
-        self._is_shuffled = len(duals) < _MIN_UNSHUFFLED_ROW_COUNT
         self._tiles = list_tiles(rows.table.first_rows)
-        self._states = threads.map_items(
-            lambda _: (self._create_state(thread_count), self._create_chunks()), range(thread_count)
-        )
+        self._states = threads.map_items(self._create_state, [thread_count] * thread_count)
+        self._chunks: dict[tuple[int, bool], tuple[Chunk, Chunk]] = {}
         self._private_progress = [0.0] * thread_count
         self.progress = 0.0
 
     def visit_rows(self, clock: Clock) -> int:
         """Visit all rows, or as many as the time allows. Return their number."""
-        for state, _ in self._states:
+        for state in self._states:
             state.measures[1:] = 0  # Only row_movement sums over all passes.
         return self._run_pass(Visits(self._tiles), len(self._duals), clock)
 
     def revisit_rows(self, old_duals: Integers, fraction: float, clock: Clock) -> None:
         """Most duals of hinge loss stay at a limit, so solving for the others costs little."""
-        measures = [state.measures.copy() for state, _ in self._states]
+        measures = [state.measures.copy() for state in self._states]
         first_rows, masks = self._rows.table.first_rows, np.zeros(len(self._tiles), np.uint32)
         row_count = _mark_changed_rows(first_rows, self._tiles, old_duals, self._duals, masks)
         visits = Visits(self._tiles[masks != 0], masks[masks != 0])
         count = int(fraction * len(old_duals) / row_count) if row_count else 0
         for _ in range(min(_MAX_REVISIT_COUNT, count)):
             self._run_pass(visits, row_count, clock)
-        for (state, _), values in zip(self._states, measures, strict=True):
+        for state, values in zip(self._states, measures, strict=True):
             state.measures[:] = values
 
     def change_duals(self, visits: Visits, changes: Floats) -> None:
@@ -116,7 +115,7 @@ class PassRunner:
 
     def merge_threads(self) -> ThreadState:
         """Add the changes of the threads' private records to records, and return the other sums."""
-        (total, *others), records = [state for state, _ in self._states], self._records
+        (total, *others), records = self._states, self._records
         for state in total, *others:
             records.private["change"][1:] += state.private["change"][1:]
             records.private_sums[1:] += state.private_sums[1:]
@@ -127,6 +126,7 @@ class PassRunner:
 
     def _run_pass(self, visits: Visits, row_count: int, clock: Clock) -> int:
         is_first_visit, thread_count = self.progress == 0, len(self._states)
+        is_shuffled = row_count < _MIN_UNSHUFFLED_ROW_COUNT or len(visits.masks) > 0
 
         def list_calls() -> Iterator[Call]:
             tile_count = 0
@@ -136,7 +136,7 @@ class PassRunner:
                 if is_first_visit:
                     elapsed += _LAG_FACTOR * max(0.0, elapsed - fraction)
                     self.progress = fraction
-                seed = int(self._generator.integers(1, 2**62)) if self._is_shuffled else 0
+                seed = int(self._generator.integers(1, 2**62)) if is_shuffled else 0
                 progress = Progress(before, self.progress - before, 0.0, 0.0)
                 yield Call(part, progress, is_first_visit, seed)
                 if elapsed >= 1:
@@ -161,17 +161,16 @@ class PassRunner:
                     yield Visits(tiles[start : start + call_size], masks[start : start + call_size])
 
     def _run_call(self, thread: int, call: Call, model: DenseModel) -> int:
-        (state, chunks), table = self._states[thread], self._rows.table
+        state, table, key = self._states[thread], self._rows.table, (thread, call.shuffle_seed > 0)
+        if key not in self._chunks:
+            tile_count = _SHUFFLED_TILE_COUNT if call.shuffle_seed else CHUNK_TILE_COUNT
+            self._chunks[key] = create_chunk(table, tile_count), create_chunk(table, tile_count)
+        chunks = self._chunks[key]
         row_count = visit_tiles(
             self._settings, table, call, self._duals, model, self._records, state, chunks
         )
         check_chunk(chunks[0], self._rows.selection)
         return row_count
-
-    def _create_chunks(self) -> tuple[Chunk, Chunk]:
-        tile_count = _SHUFFLED_TILE_COUNT if self._is_shuffled else CHUNK_TILE_COUNT
-        chunk = create_chunk(self._rows.table, tile_count)
-        return chunk, create_chunk(self._rows.table, tile_count) if self._is_shuffled else chunk
 
     def _create_state(self, thread_count: int) -> ThreadState:
         dense_count, shape = len(self._model.weights), self._model.slopes.shape
