@@ -65,7 +65,9 @@ def write_table(directory: Path, suffix: str, row_count: int, index: int) -> Non
             pq.write_table(pa.table(columns), stream)
         else:
             stream.write("\t".join(columns).encode() + b"\n")
-            options = pyarrow.csv.WriteOptions(False, delimiter="\t", quoting_style="none")
+            options = pyarrow.csv.WriteOptions(
+                include_header=False, delimiter="\t", quoting_style="none"
+            )
             pyarrow.csv.write_csv(pa.table(columns), stream, options)
 
 

@@ -31,6 +31,15 @@ def test_last_file_decides_the_type_of_all(shared_client, import_cells, tmp_path
     assert predictions[0] > 0.8 > 0.2 > max(predictions[1:])
 
 
+@pytest.mark.parametrize("on_workers", [False, True])
+def test_new_integer_column_is_reported_once(import_cells, caplog, on_workers):
+    import_cells("stated", (7, 8), on_workers=on_workers, categorical_columns="id")
+    assert "integer columns" not in caplog.text
+    import_cells("ids", (1, 2), (3, 4), on_workers=on_workers)
+    import_cells("ids", (5, 6), on_workers=on_workers)
+    assert caplog.text.count("--numeric-columns columns='id'") == 1
+
+
 def test_conflicting_types_are_refused(shared_client, import_cells):
     integers, strings = import_cells("integers", (7, 8)), import_cells("strings", ("x", "007"))
     message = "column 'id' has the type string, expected integer"

@@ -44,9 +44,11 @@ from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.sampling import validate_sampling_rate
 from dualgap.rows.summary import estimate_column_count
 from dualgap.runtime.concurrency import gather_results, run_blocking
+from dualgap.schema.column_types import split_type
 from dualgap.schema.specification import (
     EventTime,
     FeatureSpecification,
+    StatedRoles,
     merge_specifications,
     require_same_targets,
 )
@@ -99,9 +101,30 @@ async def import_sources(
             logger.warning(
                 "an absent column is missing in every row column=%s files=%d", name, count
             )
+        _log_integer_columns(request.specification, planner.listed_specification)
         return await run_blocking(_add_estimates, result, request.specification)
 
     return await run_with_lease(connection, run_import)
+
+
+def _log_integer_columns(
+    specification: FeatureSpecification, stored: FeatureSpecification | None
+) -> None:
+    """Name the new integer columns that are categorical by default, since they may be counts."""
+    if hashing := specification.hashing:
+        types = specification.get_column_types()
+        names = {name for name in types if split_type(types[name])[1] == "integer"}
+        names = names.intersection(hashing.categorical_columns).difference(
+            stored.get_column_types() if stored else (),
+            (specification.stated_roles or StatedRoles()).categorical_columns,
+            *hashing.crosses,
+        )
+        if names:
+            logger.warning(
+                "integer columns are read as categories; list quantities in --numeric-columns "
+                "columns=%s",
+                ", ".join(map(repr, sorted(names))),
+            )
 
 
 async def find_dataset(connection: Connection, name: str) -> Dataset | None:
@@ -124,7 +147,7 @@ class _ImportPlanner:
         self._connection, self._lease, self._name = connection, lease, name
         self._list_sources, self._options = list_sources, options
         self._listing: Listing | None = None
-        self._listed_specification: FeatureSpecification | None = None
+        self.listed_specification: FeatureSpecification | None = None
         self._listed_import_count = 0
         self._listed_owners = set[tuple[str, str]]()
         self._written: dict[bytes, Partition] = {}
@@ -245,7 +268,7 @@ class _ImportPlanner:
             or not expired_keys.issuperset(self._listing.expired_keys)
             or any(p.resolved in moved for item in self._listing.sources for p in item.paths)
             or (
-                specification != self._listed_specification
+                specification != self.listed_specification
                 and any(
                     source.description.specification != specification
                     for source in self._listing.sources
@@ -253,7 +276,7 @@ class _ImportPlanner:
             )
         ):
             self._listing = await self._list_sources(specification, expired_keys)
-            self._listed_specification, self._listed_import_count = specification, import_count
+            self.listed_specification, self._listed_import_count = specification, import_count
             self._listed_owners = owners
         return self._listing
 

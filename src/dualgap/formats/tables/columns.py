@@ -1,7 +1,5 @@
 """Decides the role of each column of a table from the options, the model and the defaults."""
 
-import functools
-import logging
 import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -32,8 +30,6 @@ from dualgap.schema.specification import (
     list_struct_fields,
     merge_roles,
 )
-
-logger = logging.getLogger(__name__)
 
 # pandas and Dask write a row index under these names. Spreadsheets add unnamed empty columns.
 UNNAMED_COLUMN = re.compile(r"|unnamed: \d+|__index_level_\d+__|__null_dask_index__")
@@ -288,8 +284,6 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
             "these columns have a floating-point type but only whole numbers, as pandas stores "
             f"identifiers with a missing value: {_list_names(names)}; {ROLE_ADVICE}"
         )
-    if names := [name for name in added if kinds[name] == "integer"]:
-        _log_integer_columns(_list_names(names))
     return [name for name in inferred if kinds[name] in ("integer", "empty")]
 
 
@@ -507,14 +501,6 @@ def _apply_options(
         numeric_transform=options.numeric_transform or defaults.numeric_transform,
         version=version,
         crosses=tuple(sorted(crosses)) or defaults.crosses,
-    )
-
-
-@functools.lru_cache(maxsize=16)  # Logs once for all partitions that have the same columns.
-def _log_integer_columns(names: str) -> None:
-    logger.warning(
-        "integer columns are read as categories; list quantities in --numeric-columns columns=%s",
-        names,
     )
 
 
