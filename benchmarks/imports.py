@@ -2,19 +2,18 @@
 
     python -m benchmarks.imports logs --directory DIR [--product CHECKOUT/.venv ...]
 
-The time is that of all available cores, so nothing else may run on them. It includes the parsers,
-the client and the servers, with one replica. The worker's preloading of rows is reported apart.
+The time is that of the client, its parsers, the coordinator and two servers, with one replica. The
+worker's preloading of rows is reported apart.
 """
 
 import argparse
 import json
-import os
 import subprocess
 import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -28,6 +27,7 @@ from benchmarks.measurements import print_result
 from dualgap.synthetic.log_schema import IMPORT_OPTIONS
 
 FILE_COUNT = 8
+SAMPLE_SECONDS = 0.05
 # The numbers of distinct values in the columns of Criteo's Kaggle sample.
 CARDINALITIES = (
     *(1460, 583, 10131227, 2202608, 305, 24, 12517, 633, 3, 93145, 5683, 8351593, 3194),
@@ -87,10 +87,19 @@ def generate_files(name: str, row_count: int, directory: Path) -> Path:
     return path
 
 
-def get_busy_seconds() -> float:
-    times = psutil.cpu_times(percpu=True)
-    cores = (times[core] for core in os.sched_getaffinity(0))
-    return sum(core.user + core.nice + core.system + core.softirq for core in cores)
+def measure_command(command: list[object]) -> float:
+    """Return the CPU seconds of a command's processes. No parent accounts for those of parsers."""
+    seconds = {}
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        parent = psutil.Process(process.pid)
+        while process.poll() is None:
+            with suppress(psutil.Error):  # A process has exited during the sample.
+                for member in [parent, *parent.children(recursive=True)]:
+                    seconds[member.pid] = sum(member.cpu_times()[:2])
+            time.sleep(SAMPLE_SECONDS)
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    return sum(seconds.values())
 
 
 def measure_import(product: Path, name: str, small: Path, large: Path) -> dict[str, object]:
@@ -104,22 +113,26 @@ def measure_import(product: Path, name: str, small: Path, large: Path) -> dict[s
         location = f"--directory={directory}"
         cluster = run_command("cluster", "start", location, "--workers=1", "--servers=2")
         stack.callback(run_command, "cluster", "stop", location)
-        pid = next(node["pid"] for node in cluster["nodes"] if node["role"] == "worker")
-        worker, url = psutil.Process(pid), f"--cluster={cluster['urls'][0]}"
+        url = f"--cluster={cluster['urls'][0]}"
         run_command("import", small, "--dataset=small", url, *INPUTS[name][1])
 
         def read_clocks() -> np.ndarray:
-            return np.array([time.perf_counter(), get_busy_seconds(), sum(worker.cpu_times()[:2])])
+            seconds = [0.0, 0.0]
+            for node in cluster["nodes"]:
+                times = psutil.Process(node["pid"]).cpu_times()
+                seconds[node["role"] == "worker"] += times.user + times.system
+            return np.array([time.perf_counter(), *seconds])
 
         start = read_clocks()
-        run_command("import", large, "--dataset=large", url, *INPUTS[name][1])
-        seconds, busy_seconds, worker_seconds = read_clocks() - start
+        command = [product / "bin/dualgap", "import", large, "--dataset=large", url]
+        client_seconds = measure_command([*command, *INPUTS[name][1]])
+        seconds, node_seconds, worker_seconds = read_clocks() - start
         row_count = run_command("dataset", "show", "large", url)["row_count"]
     return {
         "product": product,
         "rows": row_count,
         "seconds": seconds,
-        "core_ns_per_row": round((busy_seconds - worker_seconds) * 1e9 / row_count),
+        "core_ns_per_row": round((client_seconds + node_seconds) * 1e9 / row_count),
         "worker_ns_per_row": round(worker_seconds * 1e9 / row_count),
     }
 
