@@ -34,7 +34,7 @@ directory's name, and refused if all cells of a batch look like that. The first 
 
 ## Measurements
 
-All ran on a shared machine with a load average of 40 to 55.
+All ran on a shared machine with a load average of 30 to 55.
 
 The case of the problem: `generate --schema logs --hours 24 --files-per-hour 100 --rows 960000`, `--l2 10/n`, evaluated on hour 24. The logs on which a trial had found 0.591 against 0.662 came from another generator.
 
@@ -46,6 +46,20 @@ The case of the problem: `generate --schema logs --hours 24 --files-per-hour 100
 | `1200`, which is 12 hours of files | 0.7282 | 0.10579 |
 
 Decay does not pay on one day of these logs, whose effects drift slowly.
+
+Seconds for a window of 24 hours with 2 Parquet files each, on 4 workers and 8 reserved cores. The variants alternated in one cluster, three times for the small input and twice for the large one, each with two refreshes.
+A refresh names all directories. The small runs were disturbed by other load.
+
+| Rows | Interface | Import | Cold job | Refresh: import | Refresh: job |
+|---|---|---|---|---|---|
+| 48,000 | CLI, `--replace` and a half-life in files | 1.8 to 2.4 | 1.2 to 1.4 | 1.5 to 4.7 | 1.0 to 4.4 |
+| | CLI, event time | 1.8 to 5.7 | 1.0 to 4.4 | 1.2 to 3.5 | 0.6 to 1.9 |
+| | `Client`, event time | 0.5 to 2.3 | 0.8 to 4.2 | 0.3 to 2.5 | 0.5 to 2.9 |
+| 6,000,000 | CLI, `--replace` and a half-life in files | 5.3 to 5.7 | 7.8 to 8.2 | 2.2 to 2.7 | 5.0 to 6.8 |
+| | CLI, event time | 5.1 to 5.3 | 7.6 to 9.8 | 2.3 to 2.7 | 5.3 to 6.3 |
+| | `Client`, event time | 3.2 to 4.5 | 7.7 to 7.9 | 1.3 to 1.4 | 5.0 to 6.5 |
+
+The large jobs took 5 rounds cold and 3 warm in every variant.
 
 | Cost, in core time | |
 |---|---|

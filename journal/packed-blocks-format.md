@@ -149,9 +149,8 @@ All new fields have defaults that describe an earlier release. `BlockReference` 
 | `PartitionPlan`, `Partition`, `BlockList` | `dictionary: Digest = ""` | That of all its blocks. Empty for formats 1 and 3. The block list retains it, so a version that retains rows retains their dictionary |
 | `Partition` | `extra_label_names`, `attribute_names: tuple[str, ...] = ()` | In the order of the block, which is ascending. They omit the label and the time. A name that a partition lacks is missing in all its rows |
 | `Partition` | `interval_row_counts: tuple[tuple[int, int], ...] = ()` | Each interval's start and row count, ascending. Not empty exactly if the blocks have a time |
-| `BlockList` | `interval_ranges: tuple[tuple[int, int], ...] = ()` | The first and the last interval of each block |
 | `BlockList` | `interval_summaries: tuple[RowSummary, ...] = ()` | One for each interval, if there are several |
-| `Dataset` | `time_resolution: int = 0`, `min_interval: int \| None = None` | Seconds. Earlier intervals have expired. A dataset's partitions all have a time, or none has |
+| `Dataset` | `min_interval: int \| None = None` | Seconds; [event-time.md](event-time.md) has the changes to this plan. Earlier intervals have expired. A dataset's partitions all have a time, or none has |
 
 The **sketch of distinct features** is `RowSummary.feature_sketch` (`rows/feature_sketch.py`), which `summarize_rows` and `merge_summaries` already maintain. Blocks do not repeat it.
 
