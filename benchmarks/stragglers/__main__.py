@@ -89,7 +89,8 @@ def measure_run(
     injector = Injector(cluster, scenario, round_seconds, 1 if is_warm else 2, seed)
     cluster.restart_nodes(injector.list_initial_workers())
     changes = {"dataset": ["old", "common"], "warm_start": False} if is_warm else {"max_rounds": 2}
-    cluster.run_job(options | changes)
+    with Injector(cluster, scenario if scenario == "known_slow" else UNDISTURBED, 0.0, 0, seed):
+        cluster.run_job(options | changes)
     time.sleep(arguments.idle_seconds)
     with injector:
         job = cluster.run_job(options, injector.handle_poll)

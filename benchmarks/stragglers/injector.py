@@ -11,6 +11,7 @@ from benchmarks.stragglers.cluster import REPLICA_COUNT, Cluster, Node
 SCENARIOS = {
     "rotating": "5% of the workers are 5x slower, and others in each round",
     "slow": "1% of the workers are 5x slower",
+    "known_slow": "the same workers are already slow in the untimed job",
     "pause": "1% of the workers are paused for one round",
     "kill": "1% of the workers are killed",
     "kill_many": "30% of the workers are killed",
@@ -22,6 +23,7 @@ SCENARIOS = {
     "kill_leader": "the leader is killed",
 }
 FRACTIONS = {"rotating": 0.05, "kill_many": 0.3, "pause_many": 0.3, "add": 0.25}
+SLOW_SCENARIOS = "rotating", "slow", "known_slow"
 SLOWDOWN, RUN_SECONDS = 5, 0.004
 # A fault begins this fraction of a round after a commit.
 FAULT_ROUND_FRACTION = 0.3
@@ -50,7 +52,7 @@ class Injector:
     def __enter__(self) -> "Injector":
         self._start_time = time.monotonic()
         self._record_capacity(len(self.list_initial_workers()))
-        if self._scenario in ("slow", "rotating"):
+        if self._scenario in SLOW_SCENARIOS:
             self._record_capacity(self._count * (1 / SLOWDOWN - 1))
         self._throttle.start()
         return self
@@ -132,7 +134,7 @@ class Injector:
         self._capacity_changes.append((time.monotonic() - self._start_time, change))
 
     def _throttle_workers(self) -> None:
-        while self._scenario in ("slow", "rotating") and not self._is_stopped.is_set():
+        while self._scenario in SLOW_SCENARIOS and not self._is_stopped.is_set():
             start = self._round_count * self._count * (self._scenario == "rotating")
             workers = (2 * self._workers)[start % len(self._workers) :][: self._count]
             start_time = time.monotonic()

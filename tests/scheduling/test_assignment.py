@@ -238,6 +238,31 @@ def test_returning_worker_restores_the_equal_samples(has_disk):
     assert np.isin(block_ids, owned_ids).mean() >= 0.95 * has_disk
 
 
+def test_added_worker_loads_one_range_of_each_owner_and_most_partitions():
+    assignment, shares = create_assignment(TABLE, create_shares(7)), create_shares(8)
+    before = assignment.owned_blocks
+    assignment.update_targets(shares)
+    block_ids = set(assignment.start_load("worker-0007"))
+    assert TABLE.row_counts[[*block_ids]].sum() == pytest.approx(
+        TABLE.row_counts.sum() / 8, rel=0.02
+    )
+    assert max(count_ranges(block_ids.intersection(ids), ids) for ids in before.values()) <= 2
+    assert np.count_nonzero(np.bincount(TABLE.partition_indices[[*block_ids]]) >= 10) >= 35
+
+
+def test_samples_stay_nearly_equal_while_workers_are_added_and_lost():
+    shares, generator = create_shares(8), np.random.default_rng(0)
+    assignment = create_assignment(TABLE, shares)
+    for index in range(100):
+        if generator.uniform(4, 12) > len(shares):
+            shares[f"added-{index}"] = 1.0
+        else:
+            assignment.remove_worker(worker_id := generator.choice(list(shares)))
+            del shares[worker_id]
+        load_targets(assignment, shares)
+    assert compute_sample_errors(TABLE, assignment, shares).std() < 0.5 * 200 / len(shares)
+
+
 def test_workers_that_are_added_to_a_single_one_get_equal_samples():
     assignment, shares = create_assignment(TABLE, create_shares(1)), create_shares(8)
     load_targets(assignment, shares)

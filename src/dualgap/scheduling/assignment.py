@@ -1,7 +1,7 @@
 """Decides which worker loads and owns each block of a job, and which holds its spare copy.
 
-Duals are stored in chunks of one owner's consecutive blocks. If many workers divide most of the
-blocks of a few, each therefore gets a consecutive range. Any other move keeps the stripes.
+Duals are stored in chunks of one owner's consecutive blocks. If many workers divide the blocks of
+a few, or a few take theirs from many, consecutive ranges therefore move. Other moves keep stripes.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -54,7 +54,7 @@ class BlockAssignment:
             (4, len(table)), int
         )
         self._copies = np.zeros((MAX_COPY_COUNT, len(table)), np.uint16)
-        self._is_orphaned = np.zeros(len(table), bool)  # Whether an owner has been removed.
+        self._is_orphaned = np.zeros(len(table), bool)  # Whether its last move was for a loss.
         for worker_id, block_ids in last_owners:
             self._last_owners[np.asarray(block_ids, int)] = self._get_index(worker_id)
 
@@ -95,6 +95,9 @@ class BlockAssignment:
         ids = np.asarray(block_ids, int)
         return list(ids[self._owners[ids] == NO_WORKER].tolist())
 
+    def list_target_blocks(self, worker_id: str) -> Integers:
+        return np.flatnonzero(self._targets == self._get_index(worker_id))
+
     def add_copies(self, worker_id: str, block_ids: ArrayLike) -> None:
         """Note that the worker has the blocks in memory or on its disk."""
         index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
@@ -103,16 +106,20 @@ class BlockAssignment:
             self._copies[row, ids] = self._copies[row - 1].take(ids) if row else index
 
     def start_load(self, worker_id: str, max_count: int | None = None) -> list[int]:
-        """Return the worker's next batch: retained blocks, else unowned ones, else moving ones."""
+        """Return the worker's next batch: retained blocks, else unowned ones, else moving ones.
+
+        No attempt waits for the last kind on an idle worker, which therefore gets them all at once.
+        """
         index = self._get_index(worker_id)
         ids = np.flatnonzero(self._targets == index)
         share_bytes = self._table.byte_counts[ids].sum()
+        is_idle = (self._owners[ids] != index).all()
         ids = ids[self._owners[ids] != index]
         if (is_unowned := self._owners[ids] == NO_WORKER).any():
             ids = ids[is_unowned]
         if (is_retained := self._find_retaining_workers(ids) == index).any():
             ids = ids[is_retained]
-        else:
+        elif is_unowned.any() or not is_idle:
             if 2 * self._table.byte_counts[ids].sum() > share_bytes:
                 ids = ids[interleave_indices(len(ids))]
             sizes = self._table.byte_counts[ids]
@@ -137,7 +144,9 @@ class BlockAssignment:
         index = self._get_index(worker_id)
         self._is_orphaned |= self._last_owners == index
         self._copies[self._copies == index] = NO_WORKER
-        self._set_owners(np.flatnonzero(self._owners == index), NO_WORKER)
+        ids = np.flatnonzero(self._owners == index)
+        self._targets[ids] = self._loaders[ids] = NO_WORKER
+        self._set_owners(ids, NO_WORKER)
         self.cancel_loads(worker_id)
 
     def cancel_loads(self, worker_id: str) -> None:
@@ -216,23 +225,41 @@ class BlockAssignment:
         changes *= -net_deficit / (changes.sum() or 1.0)
         changes[is_unbalanced] = deficits[is_unbalanced]
         quotas += changes - deficits
-        # A worker above its quota releases the blocks that are cheapest to move, and then those of
-        # the partitions of which it has the largest fraction.
+        moved_cost = changes.clip(0).sum()
+        is_small = 2 * moved_cost < (fractions * self._costs.sum())[changes > 0].sum()
         ids = self._order[is_selected[self._order]]
-        targets, owners = self._targets[ids], self._owners[ids]
-        if targets.any():
-            is_cached = (deficits > margins)[self._copies.take(ids, 1)].any(axis=0)
-            positions = compute_positions(self._table.partition_indices[ids], targets)
-            order = np.argsort(positions + ((owners != targets) | is_cached))
-            ids, targets = ids[order], targets[order]
-            targets *= self._take_quotas(ids, targets, quotas)
+        if self._targets[ids].any():
+            is_ranged = not is_small and 2 * moved_cost < self._costs.sum()
+            ids = self._sort_for_release(ids, changes, deficits > margins, is_ranged)
+        targets = self._targets[ids] * self._take_quotas(ids, self._targets[ids], quotas)
         quotas = quotas.clip(1e-9) * (changes > 0)
-        is_small = 2 * quotas.sum() < (fractions * self._costs.sum())[changes > 0].sum()
         last_owners = self._last_owners[ids]
         released = np.bincount(last_owners, self._costs[ids] * (targets == NO_WORKER), len(weights))
         is_leaving = 2 * released > np.bincount(self._last_owners, self._costs, len(weights))
         is_consecutive = is_small & is_leaving[last_owners] & (last_owners != NO_WORKER)
         self._targets[ids] = self._fill_quotas(ids, targets, quotas, is_consecutive)
+
+    def _sort_for_release(
+        self, ids: Integers, changes: Floats, is_receiver: Flags, is_ranged: bool
+    ) -> Integers:
+        """Return ids in the order in which their targets keep them.
+
+        Those that are cheap to move come last, and before them those of the partitions of which
+        the worker has the largest fraction. With is_ranged, it releases what it has inherited from
+        a lost worker, a clear excess, and then a range that differs from the other workers'.
+        """
+        targets, partitions = self._targets[ids], self._table.partition_indices[ids]
+        keys = compute_positions(partitions, targets)
+        if is_ranged:
+            order, ranges = np.argsort(ids), np.empty(len(ids))
+            ranges[order] = self._compute_ranges(ids[order])
+            offsets = np.cumsum(changes < 0) / np.count_nonzero(changes < 0)
+            limits = (1 + BALANCE_TOLERANCE) * np.bincount(targets)[targets] / len(ids)
+            is_excess = keys > limits + 1 / np.bincount(partitions)[partitions]
+            keys = np.where(is_excess, 1 + keys, (ranges + offsets[targets]) % 1)
+            keys = np.where(self._is_orphaned[ids], 1.99, keys)
+        is_cached = is_receiver[self._copies.take(ids, 1)].any(axis=0)
+        return ids[np.argsort(keys + 2 * (is_cached | (self._owners[ids] != targets)))]
 
     def _fill_quotas(
         self, ids: Integers, workers: Integers, quotas: Floats, is_consecutive: Flags
@@ -280,9 +307,10 @@ class BlockAssignment:
         return np.asarray(workers * (is_retained & (self._owners[ids] == NO_WORKER)))
 
     def _set_owners(self, block_ids: Integers, index: int) -> None:
-        self._owners[block_ids] = index
         if index != NO_WORKER:
+            self._is_orphaned[block_ids] &= self._owners[block_ids] == NO_WORKER
             self._last_owners[block_ids] = index
+        self._owners[block_ids] = index
         self.__dict__.pop("owned_blocks", None)
 
     def _list_workers(self, indices: Integers) -> list[str]:

@@ -53,7 +53,8 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     """Leader to worker: load rows and committed duals in the background, for later attempts.
 
     If it lacks the memory, it releases all except owned_block_ids, or raises MemoryFullError.
-    It keeps its last updates for active_plans, whose jobs are running or suspended.
+    It keeps its last updates for active_plans, whose jobs are running or suspended. With
+    prepares_pass, it also does the part of its first pass that depends only on the rows.
     """
 
     attempt_id: AttemptId
@@ -63,6 +64,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     groups: tuple[DualGroup, ...]
     owned_block_ids: tuple[int, ...] = ()
     active_plans: tuple[Digest, ...] = ()
+    prepares_pass: bool = False
 
 
 class ShardReference(msgspec.Struct, frozen=True, array_like=True):

@@ -65,6 +65,14 @@ class WorkerJob:
             [loads, self._store.load_duals(request.groups, self._blocks)]
         )
         assert isinstance(byte_count, int)
+        if request.prepares_pass:
+            block_ids = sorted(block.block_id for block in request.blocks if not block.is_retired)
+            selected, store = Selection(block_ids, self._blocks), self._store
+            async with store.lock:
+                if block_ids and store.has_blocks(selected):
+                    await store.run_solver(
+                        WorkerSolver.select_blocks, self._problem, selected.items
+                    )
         return byte_count
 
     async def run_task(

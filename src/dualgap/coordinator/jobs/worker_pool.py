@@ -39,6 +39,8 @@ MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
 # The delay that is assumed for a worker that sends heartbeats, but misses an attempt.
 MISSED_ROUNDS = 2
+# The first pass over added rows takes about twice as long, so a share grows in steps.
+MAX_SHARE_INCREASE = 0.45
 
 
 class WorkerPool:
@@ -86,6 +88,7 @@ class WorkerPool:
         self._missed_times: dict[str, float] = {}
         self._consecutive_errors = Counter[str]()
         self._evicted_ids: set[str] = set()
+        self._joining_ids: set[str] = set()  # Idle workers that are loading their shares.
         # Errors since the last commit that no retry clears, by node. Another worker may avoid those
         # of _worker_errors. A worker with too many gets no blocks until the next commit.
         self._job_errors, self._worker_errors = Counter[str](), Counter[str]()
@@ -100,6 +103,9 @@ class WorkerPool:
             self._loader.remove_worker(worker_id)
         for worker_id, block_ids in self.scheduler.owned_blocks.items():
             history.record_blocks(self.workers[worker_id], self.table.keys[list(block_ids)])
+        for worker_id in sorted(self._joining_ids):  # Later jobs may be as short as this one.
+            keys = self.table.keys[self.scheduler.list_target_blocks(worker_id)]
+            history.record_blocks(self.workers[worker_id], keys)
         spare_ids = self.scheduler.plan_spare_copies(self.workers, self._term.create_id()[1])
         history.queue_spare_copies(self.table, spare_ids)
         membership.absence_seconds = IDLE_ABSENCE_SECONDS
@@ -168,7 +174,7 @@ class WorkerPool:
         deadline_seconds = self._timing.get_deadline_seconds()
         share_sum, times = sum(self.shares.values()), dict[str, AttemptTime]()
         for worker_id, report in attempt.reports.items():
-            share = share_sum * self._attempt_fractions[worker_id]
+            share = share_sum * self._attempt_fractions.get(worker_id, 1.0)
             selected_ids, groups = attempt.selected_ids.get(worker_id), attempt.groups[worker_id]
             if not selected_ids or len(selected_ids) == sum(len(item.block_ids) for item in groups):
                 times[worker_id] = _split_seconds(report, share)
@@ -270,6 +276,8 @@ class WorkerPool:
         if has_failed:
             self._throughput.set_speed(worker_id, MIN_SHARE)
         self._evicted_ids.add(worker_id)
+        self._joining_ids.discard(worker_id)
+        self._attempt_fractions.pop(worker_id, None)
         self.scheduler.remove_worker(worker_id)
         self._loader.remove_worker(worker_id)
         del self.workers[worker_id], self._consecutive_errors[worker_id]
@@ -313,6 +321,8 @@ class WorkerPool:
         for worker_id, identity in self.workers.items():
             capacity = compute_row_capacity(identity, problem.row_count, self._byte_count)
             max_share = MAX_MEMORY_FRACTION * capacity * share_sum
+            if last_share := self._attempt_fractions.get(worker_id, 0.0) * share_sum:
+                max_share = min(max_share, last_share + MAX_SHARE_INCREASE)
             share = min(max(min_share, shares[worker_id]), max_share)
             self.shares[worker_id] = share * (not membership.members[worker_id].load.is_stopping)
             if self.shares[worker_id] < (1 - BALANCE_TOLERANCE) * previous.get(worker_id, 0.0):
@@ -324,7 +334,8 @@ class WorkerPool:
         shares = {key: share for key, share in self.shares.items() if key not in excluded_ids}
         self._has_unowned_blocks = self.scheduler.count_unowned_blocks() > 0
         if self._has_unowned_blocks:
-            shares = _prefer_workers(shares, lambda key: key not in loader.late_ids)
+            delayed_ids = loader.late_ids | self._joining_ids
+            shares = _prefer_workers(shares, lambda key: key not in delayed_ids)
             # No attempt exposes an idle worker that is cut off, so blocks could wait for several.
             if len(self.workers) > len(self.table):
                 busy_ids = self.scheduler.owned_blocks.keys() | loader.tasks
@@ -334,17 +345,22 @@ class WorkerPool:
 
     def _create_load(self, worker_id: str, block_ids: list[int]) -> LoadBlocks:
         """An owner's next commit replaces its duals, so only those of unowned blocks are read."""
+        unowned_ids = self.scheduler.list_unowned_blocks(block_ids)
+        if not ((owned_ids := self.scheduler.list_owned_blocks(worker_id)) or unowned_ids):
+            self._joining_ids.add(worker_id)
         return LoadBlocks(
             self._term.create_id(),
             self.manifest.plan,
             self._plan.problem,
             self.table.get_encoded_blocks(block_ids),
-            self.group_index.select_groups(self.scheduler.list_unowned_blocks(block_ids)),
-            self.scheduler.list_owned_blocks(worker_id),
+            self.group_index.select_groups(unowned_ids),
+            owned_ids,
             tuple(feedback.plan for feedback in self._term.job_feedback.values()),
+            prepares_pass=worker_id in self._joining_ids,
         )
 
     def _record_batch(self, worker_id: str, error: DualgapError | None) -> None:
+        self._joining_ids.discard(worker_id)
         if error is None:
             del self._consecutive_errors[worker_id]
         else:

@@ -145,6 +145,11 @@ class WorkerSolver:
         if shifts := step.parameters.drift_shifts:
             self._model.shift_drifts(decode_singles(shifts))
 
+    def select_blocks(self, problem: Problem, selection: Sequence[BlockSelection]) -> None:
+        """Do the work of prepare_step that needs no model."""
+        self.number_features(problem.dense_features)
+        self._square_sums.select_blocks(selection, problem.class_labels or (0.0, 1.0))
+
     def apply_model(
         self,
         problem: Problem,
@@ -154,8 +159,7 @@ class WorkerSolver:
         change_scale: float = 1.0,
     ) -> None:
         """Do the work of prepare_step, unless it has been done with these arguments."""
-        self.number_features(problem.dense_features)
-        self._square_sums.select_blocks(selection, problem.class_labels or (0.0, 1.0))
+        self.select_blocks(problem, selection)
         if not self._can_copy_rows():
             self._space.discard_copies()
         elif self._uncopied_pass_count == 0:
