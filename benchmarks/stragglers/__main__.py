@@ -88,7 +88,7 @@ def measure_run(
     is_warm = arguments.job == "warm"
     injector = Injector(cluster, scenario, round_seconds, 1 if is_warm else 2, seed)
     cluster.restart_nodes(injector.list_initial_workers())
-    changes = {"dataset": ["old", "common"], "warm_start": False} if is_warm else {"max_rounds": 2}
+    changes = {"dataset": ["old", "common"], "warm_start": False} if is_warm else {"max_rounds": 1}
     with Injector(cluster, scenario if scenario == "known_slow" else UNDISTURBED, 0.0, 0, seed):
         cluster.run_job(options | changes)
     time.sleep(arguments.idle_seconds)
