@@ -45,7 +45,7 @@ _MIN_UNSHUFFLED_ROW_COUNT, _SHUFFLED_TILE_COUNT = 2**18, 32
 # A kernel call processes at least this many rows, which repays the call, and at most this many.
 MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 2048, 65_536, 128
 # A worker whose rows lag its clock ends earlier, because it also sends its update more slowly.
-_LAG_FACTOR = 1.5
+_LAG_FACTOR = 3.0
 _MAX_REVISIT_COUNT = 16
 
 
