@@ -122,3 +122,15 @@ def test_shard_with_another_format_version_is_refused():
     parts[DUALS_PART] = msgspec.msgpack.encode(fields)
     with pytest.raises(FormatVersionError, match=f"format version {FORMAT_VERSION + 1}"):
         decode_shard_state(job.problem, 0, parts)
+
+
+def test_statistics_of_a_few_new_blocks_number_only_their_features():
+    data = create_data("logistic", ["weights"], row_count=1200, column_count=2000)
+    previous = Job(data.select_blocks(range(11)), "logistic", worker_count=1)
+    check_rounds(previous, 3)
+    feature_count = previous.solvers[0].count_features()
+    job = Job(data.select_blocks(range(1, 12)), "logistic", worker_count=1, previous=previous)
+    assert job.problem.keeps_sums and job.run_round().parameters.is_statistics
+    assert job.solvers[0].count_features() == feature_count
+    check_rounds(job, 3)
+    assert job.solvers[0].count_features() > feature_count

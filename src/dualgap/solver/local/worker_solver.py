@@ -33,6 +33,8 @@ from dualgap.solver.problem import Problem
 _MIN_CALLS_PER_THREAD = 2
 # Ranked copies cost as much time as they save in this many passes.
 _MAX_UNCOPIED_PASS_COUNT = 2
+# Statistics of less than this fraction of the rows number their features separately.
+_MAX_SMALL_SCAN_FRACTION = 0.25
 _COPY_ROW_COUNT = 2**20
 
 
@@ -68,6 +70,7 @@ class WorkerSolver:
 
     def __init__(self, threads: Threads, can_copy_rows: Callable[[], bool] = lambda: False) -> None:
         self.threads, self._can_copy_rows = threads, can_copy_rows
+        self._scan_solver: WorkerSolver | None = None
         self._create_space((), {})
 
     @property
@@ -82,6 +85,7 @@ class WorkerSolver:
 
     def remove_blocks(self, keys: Collection[int]) -> None:
         if keys:
+            self._scan_solver = None
             self._square_sums.remove_blocks(keys)
             self._space.remove_blocks(keys)
             self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
@@ -97,13 +101,18 @@ class WorkerSolver:
 
     def prepare_scan(self, step: StepInput) -> None:
         """Do the work of the next two methods that their clock does not limit."""
-        self.number_features(step.problem.dense_features)
+        self._scan_solver = None
+        solver = self._choose_scan_solver(step)
+        solver.number_features(step.problem.dense_features)
         if step.payloads:
-            self._model.get_weights(step.problem, step.payloads)
+            solver._model.get_weights(step.problem, step.payloads)
 
     def compute_statistics(
         self, step: StepInput, clock: Clock, encodes_partial_sums: bool = True
     ) -> StepResult:
+        solver, self._scan_solver = self._choose_scan_solver(step), None
+        if solver is not self:
+            return solver.compute_statistics(step, clock, encodes_partial_sums)
         problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
         self._model.release_records()
         if not problem.is_warm:  # Several passes follow.
@@ -249,6 +258,16 @@ class WorkerSolver:
             zip(pieces.values(), outputs, strict=False),
         )
         return duals
+
+    def _choose_scan_solver(self, step: StepInput) -> "WorkerSolver":
+        """Statistics have sums for all features of a space, so a few blocks get their own."""
+        blocks = {item.key: self.blocks[item.key] for item in step.selection}
+        counts = [sum(block.row_count for block in part.values()) for part in (blocks, self.blocks)]
+        if not step.parameters.is_statistics or counts[0] >= _MAX_SMALL_SCAN_FRACTION * counts[1]:
+            return self
+        self._scan_solver = self._scan_solver or WorkerSolver(self.threads)
+        self._scan_solver.add_blocks(blocks)
+        return self._scan_solver
 
     def _count_threads(self, row_count: int) -> int:
         useful_count = row_count // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS)
