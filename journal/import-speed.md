@@ -66,3 +66,12 @@ encodings, checksums and corruption handling. In lists, counting is quadratic, a
 | Index lists | 3 | 5,475; 5,266 | 3,844; 3,980 | 1.4; 1.3 | 2 |
 
 The logs were measured by the busy time of reserved cores, and the others by sampling the processes, which also works on shared cores. I do not know why the first run on logs took twice as long.
+
+At 806ffc58, on 24 shared cores with a load average of 45 to 98, and with fewer rows, so that the start of the processes counts more:
+
+| Input | Rows | Baseline | 806ffc58 | Ratio |
+|---|---|---|---|---|
+| Criteo, TSV | 8M | 5937996: 13,649; 17,071 | 5,359; 5,551 | 2.5; 3.1 |
+| Logs with lists, which 0.3.0 cannot read | 4M | a536513: 21,515; 19,955 | 10,247; 8,922 | 2.1; 2.2 |
+
+The targets of 3 for raw tables and 2 for index lists are not shown to be met. Each pair ran twice, and should be repeated on an idle machine.
