@@ -18,7 +18,7 @@ def compute_deadlines(seconds, worker_count, phase="pass", last_weight=1.0):
         base=BASE,
         phase=phase,
         is_evaluation=phase == "evaluation",
-        parameters=SimpleNamespace(kind=StepKind.SOLVE),
+        parameters=SimpleNamespace(kind=StepKind.SOLVE, resets_metric=False),
     )
     groups = {
         str(index): (replace(create_group("state", [index]), worker_id=str(index)),)

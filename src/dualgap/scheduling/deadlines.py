@@ -76,8 +76,9 @@ class AttemptTimes:
             late = max(limit, self._last_report_time) + deadline - median
             late += statistics.median(self._sending_seconds or [0.0])
             late = max(late, self._timing.get_stall_seconds())
-            if any(map(attempt.has_moved_blocks, pending)):
-                late *= 2  # No time limit interrupts the preparation of blocks that have moved.
+            # No time limit interrupts the preparation of moved blocks, or an exact Gram matrix.
+            if request.parameters.resets_metric or any(map(attempt.has_moved_blocks, pending)):
+                late *= 2
         return Deadlines(limit, max(late, 2 * self._obstruction_time))
 
     def list_late_backups(self, time: float) -> list[str]:
