@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.solver.dense.block import decode_changes, decode_matrix, decode_vector
-from dualgap.solver.kernels.arrays import Integers
+from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings
 from dualgap.solver.local.block_scanner import (
@@ -215,15 +215,8 @@ class WorkerSolver:
         if repair is not None and any(item.key == repair.block_key for item in step.selection):
             runner.change_duals(*choose_dual_changes(problem, repair, rows, duals, generator))
         totals, factor = runner.merge_threads(), b""
-        if parameters.resets_metric:
-            factor = self._create_scanner(step, False).compute_gram_factor().tobytes()
-        elif parameters.measures_gram:
-            # A late worker estimates the factor from the fraction of its blocks that it has time
-            # for.
-            sample = step.selection[: math.ceil(runner.progress * len(step.selection))]
-            scanner = self._create_scanner(step._replace(selection=sample), False)
-            scale = math.sqrt(len(duals) / max(1, scanner.table.first_rows[-1]))
-            factor = (scale * scanner.compute_slack_factor(duals)).tobytes()
+        if parameters.resets_metric or parameters.measures_gram:
+            factor = self._compute_dense_factor(step, duals, runner.progress).tobytes()
         report = WorkerReport(
             len(duals),
             row_count,
@@ -268,6 +261,23 @@ class WorkerSolver:
         self._scan_solver = self._scan_solver or WorkerSolver(self.threads)
         self._scan_solver.add_blocks(blocks)
         return self._scan_solver
+
+    def _compute_dense_factor(self, step: StepInput, duals: Integers, progress: float) -> Floats:
+        """A late worker estimates it from the fraction of its blocks that it has time for.
+
+        A new metric lasts for the job, so only a very slow worker estimates that, and none if the
+        tolerances of the certificate follow from it.
+        """
+        resets_metric = step.parameters.resets_metric
+        if resets_metric and (progress > 0.5 or step.problem.solution_norms is not None):
+            progress = 1.0
+        count = math.ceil(progress * len(step.selection))
+        sample = [step.selection[index * len(step.selection) // count] for index in range(count)]
+        scanner = self._create_scanner(step._replace(selection=sample), False)
+        scale = math.sqrt(len(duals) / max(1, scanner.table.first_rows[-1]))
+        if resets_metric:
+            return scale * scanner.compute_gram_factor()
+        return scale * scanner.compute_slack_factor(duals)
 
     def _count_threads(self, row_count: int) -> int:
         useful_count = row_count // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS)
