@@ -190,7 +190,7 @@ class LocalModel:
         space = self._space
         space.update_numberings()
         self._shape = problem.shard_count, count_frequent_columns(problem)
-        layout = space.generation, *self._shape
+        layout = space.generation, problem.l1 > 0, *self._shape
         if layout != self._layout or any(
             item.columns is not self._shards[shard].payload for shard, item in enumerate(payloads)
         ):

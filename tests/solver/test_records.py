@@ -1,0 +1,63 @@
+"""The records of a pass hold the model exactly, in memory that depends only on the rows."""
+
+import tracemalloc
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from dualgap.solver.local.numbering import list_features
+from dualgap.solver.method.model_payloads import decode_model, encode_model
+from dualgap.solver.steps import plan_step
+from tests.solver.random_jobs import Job, create_data
+
+
+def prepare_job(l1=0.0, traits=()):
+    job = Job(create_data("logistic", traits, column_count=300), "logistic", l1, worker_count=1)
+    list(job.run_rounds(3))
+    return job, job.create_input(0, plan_step(job.problem, job.head.state))
+
+
+@pytest.mark.parametrize(("factor", "is_wide"), [(1, False), (2**30 + 1, True)])
+def test_records_are_wide_if_a_weight_is_not_a_float32(factor, is_wide):
+    job, step = prepare_job()
+    models = [decode_model(item.model) for item in step.payloads]
+    payloads = [
+        item._replace(model=encode_model(model._replace(weight_indices=factor * model[1])))
+        for item, model in zip(step.payloads, models, strict=True)
+    ]
+    (solver,) = job.solvers
+    solver.prepare_step(step._replace(payloads=payloads), None)
+    records, (weights, _) = solver._model.records, job.get_sparse_model(job.head)
+    features = list_features(records.numbering, solver.threads).tolist()
+    expected = [
+        0.0 if feature in job.problem.dense_features else factor * weights.get(feature, 0.0)
+        for feature in features
+    ]
+    assert records.is_wide == is_wide and np.count_nonzero(expected) > 100
+    assert (records.wide if is_wide else records.compact)["weight"][:-1].tolist() == expected
+
+
+def test_records_get_thresholds_when_a_job_with_the_same_columns_has_l1():
+    job, step = prepare_job(l1=0.1)
+    (solver,) = job.solvers
+    solver.remove_blocks(list(solver.blocks))
+    solver.add_blocks(job.packed_blocks)
+    objective = replace(step.problem.objective, l1=0.0)
+    for problem, is_wide in (
+        (replace(step.problem, objective=objective), False),
+        (job.problem, True),
+    ):
+        solver.prepare_step(step._replace(problem=problem), None)
+        assert solver._model.records.is_wide == is_wide
+
+
+def test_small_job_allocates_nothing_in_proportion_to_its_largest_feature():
+    prepare_job(traits=["high_indices"])
+    tracemalloc.start()
+    try:
+        job, _ = prepare_job(traits=["high_indices"])
+        assert job.problem.feature_count == 2**30
+        assert tracemalloc.get_traced_memory()[1] < 2**24
+    finally:
+        tracemalloc.stop()
