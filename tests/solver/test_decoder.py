@@ -26,7 +26,7 @@ from dualgap.solver.local.block_table import (
     pack_rows,
 )
 from dualgap.solver.local.chunks import Visits, check_chunk, create_chunk, shuffle_chunk
-from dualgap.solver.local.decoder import decode_chunk
+from dualgap.solver.local.decoder import decode_chunk, list_uncoded_items
 
 FEATURE_COUNT = 20_000
 
@@ -195,6 +195,9 @@ def test_arbitrary_content_with_a_valid_checksum_stays_in_bounds(dense_features)
         content[start : start + 8].view(np.int64)[0] = copy_with_checksum(
             copy.ctypes.data, block.address + start + 8, (stop - start) // 8 - 1, seed
         )
+        stop, shared_count, _ = list_uncoded_items(table, visits, 0, chunk)
+        assert stop == 8 and chunk.shared[:shared_count].max(initial=0) < 2**30
+        chunk.status[:] = 0
         assert decode_chunk(table, visits, 0, chunk) == 8
         outcomes.add(count := chunk.status[chunks.ROW_COUNT])
         assert bool(count) != bool(chunk.status[chunks.CORRUPT_BLOCK])
