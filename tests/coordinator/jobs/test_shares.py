@@ -5,6 +5,8 @@ from collections import Counter
 
 import pytest
 
+from dualgap.coordinator.jobs.block_loader import BlockLoader
+from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.training.messages import CacheBlocks, LoadBlocks, RunAttempt
@@ -293,3 +295,25 @@ def test_restarted_workers_get_the_blocks_on_their_disks(experiment):
         assert sorted(map(sorted, list_cached_keys(experiment))) == sorted(map(sorted, keys))
 
     experiment.simulation.run_scenario(run_jobs)
+
+
+def test_handover_may_end_while_an_attempt_is_planned(experiment, monkeypatch):
+    async def confirm_when_attempt_starts(*arguments):
+        await load_batch(*arguments)
+        await attempt_start.wait()
+
+    async def notify_loads(*arguments, **options):
+        await wait_for_owners(*arguments, **options)
+        attempt_start.set()
+        attempt_start.clear()
+
+    async def stop_worker():
+        monkeypatch.setattr(BlockLoader, "_load_batch", confirm_when_attempt_starts)
+        monkeypatch.setattr(WorkerPool, "wait_for_owners", notify_loads)
+        await experiment.machine.hand_over_blocks()
+        await experiment.wait_for_rounds(3)
+        assert experiment.list_counts()[-1] == 0
+
+    load_batch, wait_for_owners = BlockLoader._load_batch, WorkerPool.wait_for_owners
+    attempt_start = asyncio.Event()
+    experiment.run_during_job(stop_worker)

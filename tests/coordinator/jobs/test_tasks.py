@@ -3,11 +3,14 @@
 The simulator recomputes every model and gap, so a block that counts twice or never fails a test.
 """
 
+import asyncio
 import math
 
 import pytest
 
 from dualgap.errors import MemoryFullError
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
 from dualgap.training.attempt import Attempt
 from dualgap.training.messages import ResendUpdate, RunAttempt, RunTask, WorkerResult
 from dualgap.worker.attempt_control import AttemptControl
@@ -15,6 +18,7 @@ from dualgap.worker.row_store import RowStore
 from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
 from tests.simulation.loop import ProcessLoop
 from tests.simulation.network import LOST
+from tests.simulation.runner import wait_until
 from tests.simulation.violations import Violation
 
 STALL_SECONDS = 5.0
@@ -271,3 +275,27 @@ def test_others_evaluate_the_rows_that_a_slow_worker_omits_from_passes(monkeypat
     experiment.cluster.bus.rules.append(stall_next_worker)
     experiment.simulation.run_scenario(run_job)
     assert not experiment.evicted_ids
+
+
+def test_evaluation_covers_blocks_without_an_owner(monkeypatch):
+    experiment = Experiment(monkeypatch)
+    machine, states = experiment.cluster.machines["worker-0"], experiment.states
+
+    def kill_worker_and_delay_loads(source, target, name):
+        if (target, name) == ("worker-0", "RunAttempt") and states[-1].jobs[-1].round_count == 2:
+            machine.begin_outage(loses_power=False)
+        return STALL_SECONDS * (name == "LoadBlocksReply" and machine.loop.is_stopped)
+
+    async def run_job():
+        await wait_until(lambda: states[-1].datasets)
+        await asyncio.sleep(3.0)
+        options = JobOptions("job", "model", ("window",), gap=1e-9, max_rounds=3)
+        await experiment.simulation.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: not states[-1].find_job("job").is_active)
+        job = states[-1].find_job("job")
+        assert job.elapsed_seconds < STALL_SECONDS
+        assert job.recent_rounds[-1].version.gap is not None
+        machine.end_outage()
+
+    experiment.cluster.bus.rules.append(kill_worker_and_delay_loads)
+    experiment.simulation.run_scenario(run_job)

@@ -24,6 +24,7 @@ from dualgap.training.messages import Phase, RunAttempt
 
 # If a worker has completed less of a pass, others evaluate its rows without waiting for it.
 SLOW_FRACTION = 0.5
+OwnedBlocks = Mapping[str, tuple[int, ...]]
 
 
 class AttemptRunner:
@@ -57,6 +58,7 @@ class AttemptRunner:
         wait_start_time = get_time()
         await pool.wait_for_owners(needs_all_blocks=phase == "statistics")
         self._shards.assign_servers(pool.manifest)
+        # Loads may end at any await, so the whole attempt uses this copy of the assignment.
         owned_blocks, costs = pool.scheduler.owned_blocks, pool.scheduler.get_fractions()
         groups, selected_ids, selected = {}, {}, None if block_ids is None else set(block_ids)
         for worker_id, owned_ids in owned_blocks.items():
@@ -89,9 +91,9 @@ class AttemptRunner:
             self._feedback.start_attempt(pool.manifest, request.parameters, blocks)
         attempt = Attempt(request, groups, selected_ids)
         attempt.wait_seconds = get_time() - wait_start_time
-        if phase != "pass" and pool.scheduler.count_unowned_blocks():
-            self._add_unowned_blocks(attempt, block_ids)
-        await self._run_tasks(attempt, costs)
+        if phase != "pass":
+            self._add_unowned_blocks(attempt, owned_blocks, block_ids)
+        await self._run_tasks(attempt, owned_blocks, costs)
         self._record_failures(attempt)
         pool.finish_attempt(attempt)
         is_incomplete = phase == "statistics" and attempt.has_missing_blocks()
@@ -99,24 +101,25 @@ class AttemptRunner:
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
         return attempt
 
-    def _add_unowned_blocks(self, attempt: Attempt, block_ids: Collection[int] | None) -> None:
+    def _add_unowned_blocks(
+        self, attempt: Attempt, owned: OwnedBlocks, block_ids: Collection[int] | None
+    ) -> None:
         """Treat them like the blocks of late workers, in parts of one worker's size."""
-        pool, owned = self._pool, self._pool.scheduler.owned_blocks
-        count = (
-            len(pool.table) if attempt.request.phase == "statistics" else pool.table.current_count
-        )
+        pool, table = self._pool, self._pool.table
+        count = table.current_count if attempt.request.is_evaluation else len(table)
+        if sum(map(len, owned.values())) == count:
+            return
         missing = set(range(count) if block_ids is None else block_ids).difference(*owned.values())
         groups = pool.group_index.select_groups(sorted(missing))
-        ids, size = (
-            [key for group in groups for key in group.block_ids],
-            count // max(1, len(owned)),
-        )
+        ids = [block_id for group in groups for block_id in group.block_ids]
+        size = max(1, count // max(1, len(owned)))
         for start in range(0, len(ids), size):
             attempt.add_task(Task(NO_WORKER, NO_WORKER, (), tuple(ids[start : start + size])))
 
-    async def _run_tasks(self, attempt: Attempt, costs: Mapping[str, float]) -> None:
+    async def _run_tasks(
+        self, attempt: Attempt, owned: OwnedBlocks, costs: Mapping[str, float]
+    ) -> None:
         pool, timing, request = self._pool, self._timing, attempt.request
-        owned = pool.scheduler.owned_blocks
         work = {
             key: costs[key] * len(attempt.selected_ids.get(key, owned[key])) / len(owned[key])
             for key in attempt.groups
@@ -144,7 +147,9 @@ class AttemptRunner:
                 time_limit_seconds=limit * weights[key],
             )
         attempt_times = AttemptTimes(attempt, timing, weights, len(owned))
-        runner = TaskRunner(self._term, pool, self._shards, attempt, attempt_times, self._notices)
+        runner = TaskRunner(
+            self._term, pool, self._shards, attempt, owned, attempt_times, self._notices
+        )
         seconds = await runner.run_tasks(requests, self._slow_ids.get(request.base, ()))
         attempt.deadline_seconds = max(timing.get_deadline_seconds(), 2 * seconds)
         if request.phase == "pass":

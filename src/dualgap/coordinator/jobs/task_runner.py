@@ -43,12 +43,13 @@ class TaskRunner:
         pool: WorkerPool,
         shards: ShardPool,
         attempt: Attempt,
+        owner_ids: Iterable[str],
         times: AttemptTimes,
         notices: TaskSet,
     ) -> None:
         self._term, self._pool, self._shards = term, pool, shards
         self._attempt, self._times, self._notices = attempt, times, notices
-        self._workers = {key: pool.workers[key] for key in pool.scheduler.owned_blocks}
+        self._workers = {key: pool.workers[key] for key in owner_ids}
         self._calls = TaskSet()
         self._call_tasks: dict[str, asyncio.Task[None]] = {}
         # The workers that get no further task, and those of them whose calls have failed.
