@@ -52,6 +52,8 @@ from dualgap.training.manifest import Block, Manifest, create_weight_index, sele
 
 # Each batch of blocks moves the sums of all features, so it is about as large as those.
 MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN = 2**26, 64
+# A shard waits for its transfers and for the slowest split.
+MIN_CONCURRENT_SHARD_COUNT = 4
 
 
 def list_owners(manifest: Manifest) -> list[str]:
@@ -69,6 +71,7 @@ class AuditTasks:
     ) -> None:
         self._blobs, self._rows, self._thread_count = blobs, rows, thread_count
         self._models = models
+        self._shard_slots = asyncio.Semaphore(max(MIN_CONCURRENT_SHARD_COUNT, thread_count))
 
     async def sum_losses(self, request: SumLosses) -> float:
         blobs = self._blobs
@@ -123,6 +126,12 @@ class AuditTasks:
         self, digest: Digest, index: int, updates: Iterable[Callable[[], Awaitable[Buffer]]]
     ) -> ShardAudit:
         """updates has one function for each split."""
+        async with self._shard_slots:
+            return await self._audit_shard(digest, index, updates)
+
+    async def _audit_shard(
+        self, digest: Digest, index: int, updates: Iterable[Callable[[], Awaitable[Buffer]]]
+    ) -> ShardAudit:
         manifest, plan = await read_manifest(self._blobs, digest)
         assert manifest.base_solver is not None and manifest.step is not None
         read_state = partial(read_shard, self._blobs, plan.problem, index)

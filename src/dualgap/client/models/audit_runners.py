@@ -33,6 +33,8 @@ from dualgap.transport.calls import Reply, Request
 
 Audits = tuple[list[RowAudit], list[ShardAudit]]
 MAX_ATTEMPT_COUNT = 3
+# A worker with fewer threads queues some of these.
+MAX_SHARDS_PER_WORKER = 8
 
 
 class LocalRunner:
@@ -109,7 +111,8 @@ class WorkerRunner:
             return (await self._run_operation([worker], split)).rows
 
         rows = gather_results(itertools.starmap(audit_split, sources))
-        shards = map_concurrently(audit_shard, range(len(manifest.shards)), 4 * len(auditors))
+        count = MAX_SHARDS_PER_WORKER * len(auditors)
+        shards = map_concurrently(audit_shard, range(len(manifest.shards)), count)
         results: list[Any] = await gather_results([rows, shards])
         return results[0], results[1]
 
