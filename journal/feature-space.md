@@ -1,0 +1,77 @@
+# Numberings, records and scans on packed blocks
+
+Section 5 of [packed-blocks-format.md](packed-blocks-format.md) has the design. This file records where the built `FeatureSpace`, the scans, `audit` and `evaluate --dataset`
+differ from it, and what each change gained. [row-pass.md](row-pass.md) has the decoder and the pass.
+
+[docs/performance.md](../docs/performance.md) has the figures against 0.3.0, from `benchmarks.row_stages`.
+
+## What differs from the design
+
+| Design | Built | Why |
+|---|---|---|
+| Only spread features have private numbers | Every feature of a dictionary has one for good. A pass maps the others to shared records | Square sums by private number then survive added blocks and another thread count. Scans and temporary spaces count no tiles |
+| The sketches choose the kind of a numbering | Features are listed until they are 1/128 of `feature_count`, and then go to a bitmap. A bitmap with fewer becomes a hash table | It needs no sketch, and memory stays proportional to the rows. At 1/64 a hash table can be twice the bitmap |
+| Records and `S_r` move to the new ranks | Only `S_r` moves. Records are allocated again | The next model overwrites all of them |
+| Subtraction sets small sums to 0 | A record's sum is at least the smallest term. The sums start again if a subtracted weight is 2^10 times the smallest, or a subtracted square 2^40 times | A lost addition could leave 0 for a record with entries, and so a gain of 2^30 |
+| A rebuild once a tenth of the features have `S_r = 0` | Once the removed entries are a quarter of the present ones | It needs no scan of the sums |
+| Row sums for each block | For a prefix of whole blocks | Backup tasks include disjoint results whole |
+| A refresh's statistics use the worker's numbering | Less than a quarter of the rows get a space of their own | See below |
+| The solver keeps 2 bytes per feature | 7: the gaps between ranks and between columns, and `S_j` | See below. Stripes make the gaps unnecessary |
+| `audit` decodes one block of each partition, and compares `row_digests` | Not built | |
+
+All scans are kinds of one kernel, because each caller of the decoder compiles it again. An audit takes its row sums from the same scan as its column sums, where 0.3.0 had two.
+
+## Attempts
+
+Core-ns per row, on 20M Criteo-like rows with 25.7M features, 8 threads and an Emerald Rapids virtual machine at a load average of 30 to 70. There, 0.3.0 took about 1.8 times its usual time,
+and identical runs differed by 30%. The figures are CPU time, or samples of `perf`, in consecutive runs. Changes in one row were not measured separately.
+
+| Stage | Change | Before | After |
+|---|---|---|---|
+| Numbering | Read only the uncoded and valued lists, and give every feature of a dictionary a rank: the decoder's part | 130 | 25 |
+| | Set only new bits, in a second loop with prefetches for writing | 105 | 65 |
+| Statistics | A second prefetch for limbs that cross a line, and one loop for a row's three channels | 510 | 550 |
+| | Prefetch private limbs 96 entries ahead, with one shared prefetch for each four of them, and no reference counts in the kernel: the whole scan | 1,030 | 710 |
+| Square sums; evaluation | The same prefetches | 360; 420 | 290; 340 |
+| All scans | No unrolling of a row's loops, and a separate loop of ranks for bitmaps. Both variants ran at the same time | 325; 693; 344 | 332; 704; 333. Removed |
+| Applying a model | One kernel instead of NumPy passes and two kernels; gaps in the smallest integer type instead of zstd | 330 | 170 |
+| Statistics of 2% of the rows, with the later square sums | A space of their own | 440 | 170 |
+| `evaluate --dataset`, the worker's CPU time | A numbering and one lookup per feature, instead of one per entry. One computation of the penalty, and no `logaddexp` | 1,680 | 1,340 |
+
+Wrong guesses:
+
+- The atomic additions, or limbs in two cache lines, seemed to explain the statistics. Addresses from `perf` showed that **rare private numbers** cost more: 250 against 157.
+  Their 1.5 MB fit level 2, but nine random lines per row evict them.
+- A scan kernel with reference counts spent 75 ns per row on them, because all threads count the same arrays.
+- Keeping a worker's columns compressed with zstd saves 4 bytes per feature, but decoding them took about as long as setting the records.
+
+## The roofline
+
+A core fetches a random line in 6 to 8 ns at best, and a row has 6.8 uncoded entries. The parts, at the same load:
+
+| | Decode | Ranks | Private and shared entries | Atomic additions | Dense block and row sums | Sum | Aim at this load |
+|---|---|---|---|---|---|---|---|
+| Statistics | 115 | 60 | 190 | 160 | 190 | 715 | 540 |
+| Evaluation | 115 | 60 | 125 | | 55 | 355 | 215 |
+
+An evaluation without any miss would still take about 220, so **its aim needs a cheaper decoder**, as the prototype found. Ranked copies remove the ranks.
+Statistics without atomic additions would just meet theirs. That needs buckets of entries for ranges of ranks, each with a lock that a preempted thread could hold, and was not built.
+Encoding the statistics adds 150 to 190, because a shard's features are interleaved with all others: each is a miss of its own. The same holds for applying a model and encoding an update. Stripes make all three sequential.
+
+In an audit, the scan is a third of the worker's time. Decoding, adding and replaying the shards is another third, and depends on the features, not on the rows. **Five times faster needs the new shard format.**
+`evaluate --dataset` spends 430 in its scan, 250 on the metrics, 220 on the numbering and its weights, and 110 on reading the model.
+
+## Memory
+
+| Bytes per feature | Records or limbs | `S_r` | Columns | Bitmap and flags | Weights of a scan | Sum |
+|---|---|---|---|---|---|---|
+| A pass | 16 | 4 | 7 | 0.6 | | 27.6; 43.6 with L1 |
+| An evaluation | 16 | 4 | 7 | 0.6 | 4 | 31.6 |
+| Cold statistics | 24 | 4 | 4, while they are encoded | 0.6 | | 32.6 |
+
+These are computed from the arrays, and omit the payloads. A hash table takes 20 to 36 bytes per feature in place of the bitmap.
+
+## Tests
+
+`test_features_are_numbered_by_first_occurrence` and `test_numbering_accepts_larger_features_when_every_slot_is_in_use` are deleted with that order. tests/solver/test_numbering.py has their scenarios for ranks.
+tests/solver/test_scans.py has those of `test_packed_rows_keep_every_entry_and_every_bit_of_dense_values` and `test_removed_block_frees_its_memory_while_others_of_its_load_remain`.
