@@ -80,6 +80,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [import-decision.md](import-decision.md) | What an import adds, deletes and refuses | Current |
 | [feature-sketch.md](feature-sketch.md) | Shards and admission from distinct features; the default modulus | Current |
 | [row-identity.md](row-identity.md) | Equal files, prefixes and shared runs of rows | Current |
+| [import-pipeline.md](import-pipeline.md) | Dictionaries, the encoder, parts of files, small files, and erasure coding | Current |
 | [import-speed.md](import-speed.md) | The kernels that split text, hash cells and sort rows | Current |
 | [import-trial.md](import-trial.md) | The rules of an import in hourly pipelines | Current |
 | [import-tests.md](import-tests.md) | The model test of imports, and the tests that it replaces | Current |

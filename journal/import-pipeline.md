@@ -46,7 +46,7 @@ A partition has up to 1,024 blocks, often of 500 rows. One kernel call now encod
 A file is divided by its content alone. Each part is stored like a file, and the client joins the block lists, row digests and sketches. A block's key has its index, so a part is announced only after all earlier ones.
 Joining sketches loads Numba in the client, which takes about 1 s while other parts are parsed. A worker now has one parser per core, and uses threads only for the cores that remain.
 
-One process still reads and hashes the whole file first, because the content digest of stored partitions is sequential. That took 0.3 s of 5.5 s for 1 GB, which bounds the gain from more workers near 20.
+One process still reads and hashes the whole file first, because the content digest of stored partitions is sequential. That took 0.3 s of 5.5 s for 0.7 GB, which bounds the gain from more workers near 20.
 
 ## Small files
 
@@ -61,12 +61,24 @@ A Parquet file of 200 rows cost 25 ms of CPU time, of which 14 were in the reade
 | Among over 256 files, those under 2,048 rows are not announced | One of three calls, and the worker's preload of each |
 | Workers describe up to 64 small files per request | Half of the client's calls to workers |
 
-What remains for each file is two inspections of its schema, pyarrow's read, about 30 calls for its columns, a summary, and two puts. Converting several files as one table would remove about a third of that.
+What remains for each file is two inspections of its schema, pyarrow's read, about 30 calls for its columns, a summary, and two puts. Converting several files as one table would remove an estimated third of that.
 Packing several into one segment would remove the puts, but deleted rows could then not leave the disks. Neither is built.
 
 ## Whole imports
 
-RESULTS
+`dualgap import` on 8 reserved cores, with one worker and two servers, alternating three times. CPU time is that of the client and its parsers, including their start.
+
+| Input | 5937996: seconds; core-seconds | a4db3de6 | Ratio of the median CPU times |
+|---|---|---|---|
+| 480,000 rows of logs in 48 files | 2.2, 2.3, 2.5; 8.2, 8.2, 9.7 | 1.9, 1.9, 2.0; 4.5, 4.7, 5.1 | 1.7 |
+| The same in 2,400 files | 10.9, 12.3, 11.9; 57, 65, 63 | 10.1, 9.0, 9.9; 46, 39, 44 | **1.4** |
+| 8M rows of lists in 16 files | 8.3, 8.2, 7.6; 44, 46, 41 | 10.2, 6.7, 6.4; 59, 38, 34 | **1.2** |
+
+**Small files still cost 17 ms each, and lists miss their target of 2.** pyarrow's read is 44% of an import of lists, the encoder 21%, and summaries and row identity 13%.
+I do not know why the first new run on lists was slow. The worker's preload of them fell from 8-10 to 2-3 core-seconds, and the servers' time rose from 1.2 to 2.
+
+8M rows of logs in one file took 102 and 102 core-seconds on 0.3.0, and take 31 and 32, on shared cores, so without comparable wall times. On the 8 reserved cores, at 1fbdcaa8, that file took 7.6 s, and the same rows
+in 16 files 8.5 s. Parts on several workers are tested for their result, but were not timed on separate machines.
 
 ## Fewer bytes through the servers
 

@@ -1,6 +1,6 @@
 # Reading and hashing tables
 
-Keys and rows had to stay the same, bit for bit. The encoder's side of an import is in [packed-blocks.md](packed-blocks.md).
+Keys and rows had to stay the same, bit for bit. The encoder's side of an import is in [import-pipeline.md](import-pipeline.md).
 
 Times are ns of CPU time per row, on one thread, for 1M rows. The machine had a load average of 25 to 50 on 32 virtual cores, a dependent multiplication
 and addition took 2.1 to 2.3 ns, and identical runs differed by up to 50%. So the variants of one comparison took turns in one process where the table says "in turns".

@@ -1,6 +1,6 @@
 # Block format 4 and the row engine
 
-**Built.** [row-pass.md](row-pass.md) lists where the decoder and the pass differ, and [feature-space.md](feature-space.md) the numberings, records and scans. [packed-blocks.md](packed-blocks.md) has the measurements, the rejected options and the prototype.
+**Built.** [row-pass.md](row-pass.md) lists where the decoder and the pass differ, and [feature-space.md](feature-space.md) the numberings, records and scans. [packed-blocks.md](packed-blocks.md) has the measurements, the rejected options and the prototype. [import-pipeline.md](import-pipeline.md) says why the import changed.
 [exchange-formats.md](exchange-formats.md) specifies all that leaves a worker. A part that the prototype did not run is marked *untried*.
 
 A block has the same bytes on servers, on the network and in a worker's cache, where the kernels read it through a memory map. Its rows are in **file order**,

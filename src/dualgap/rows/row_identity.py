@@ -19,6 +19,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from dualgap.rows.sparse_rows import Rows
+from dualgap.rows.views import view_read_only
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 from dualgap.schema.specification import FeatureSpecification
 
@@ -121,7 +122,7 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
     times = np.empty(0, np.int64) if rows.times is None else rows.times
     arrays += rows.labels, rows.weights, base_margins, times.view(np.uint64)
     row_hashes, feature_hashes = kernels.hash_rows(
-        *map(_view_read_only, arrays), ROUNDED_LOGARITHM_BIT_COUNT if depends_on_cpu else 0
+        *map(view_read_only, arrays), ROUNDED_LOGARITHM_BIT_COUNT if depends_on_cpu else 0
     )
     digests = kernels.accumulate_digests(row_hashes)
     first_indices = kernels.find_first_distinct(row_hashes)
@@ -178,10 +179,3 @@ def _join_runs(first: Hashes, second: Hashes) -> Hashes:
 
 def _encode_hashes(hashes: Hashes) -> bytes:
     return hashes.astype("<u8").tobytes()
-
-
-def _view_read_only(array: NDArray[Any]) -> NDArray[Any]:
-    """Numba compiles a kernel for each combination of writable and read-only arguments."""
-    view = array.view()
-    view.flags.writeable = False
-    return view

@@ -11,6 +11,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.rows.packed import layout
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.sparse_rows import Rows, slice_rows
+from dualgap.rows.views import view_read_only
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 
 
@@ -34,7 +35,7 @@ def encode_block(rows: Rows, dictionary: Dictionary) -> bytes:
 
 
 def encode_blocks(rows: Rows, dictionary: Dictionary, rows_per_block: int) -> list[EncodedBlock]:
-    """Like encode_block for each rows_per_block rows, at a tenth of its cost for each block."""
+    """Like encode_block for each rows_per_block rows, but with one kernel call for all."""
     assert 1 <= rows.row_count <= layout.MAX_BLOCK_ROW_COUNT
     assert rows.nonzero_count <= layout.MAX_BLOCK_NONZERO_COUNT
     kernels, column_count = _import_kernels(), len(dictionary.columns)
@@ -51,11 +52,11 @@ def encode_blocks(rows: Rows, dictionary: Dictionary, rows_per_block: int) -> li
     row_size = 24 + 11 * len(fields) + 3 * column_count
     size = 4 * rows.nonzero_count + 10 * len(rows.values) + 8 * np.diff(ranges).sum()
     output = np.empty(size + (rows.row_count + 8 * block_count + 2) * row_size, np.uint8)
-    binary = rows.binary_offsets, rows.binary_indices.view(np.uint32)
-    valued = rows.valued_offsets, rows.valued_indices.view(np.uint32), rows.values
+    entries: list[NDArray[Any]] = [rows.binary_offsets, rows.binary_indices.view(np.uint32)]
+    entries += rows.valued_offsets, rows.valued_indices.view(np.uint32), rows.values
     headers = np.empty((block_count, 6), np.int64)
     kernels.encode_sections(
-        (*map(_view_read_only, binary), *map(_view_read_only, valued)),
+        tuple(map(view_read_only, entries)),
         fields,
         (words, ranges),
         rows_per_block,
@@ -75,13 +76,6 @@ def encode_blocks(rows: Rows, dictionary: Dictionary, rows_per_block: int) -> li
         blocks.append(EncodedBlock(content, *counts[1:3]))
     kernels.write_checksums(output, headers)
     return blocks
-
-
-def _view_read_only(array: Any) -> Any:
-    """Numba compiles a kernel again for each mixture of writable and read-only arrays."""
-    view = array.view()
-    view.flags.writeable = False
-    return view
 
 
 def _encode_attributes(rows: Rows, rows_per_block: int) -> tuple[Any, NDArray[np.int64]]:
