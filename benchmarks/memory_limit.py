@@ -13,6 +13,7 @@ import argparse
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -117,6 +118,7 @@ def main() -> None:
     parser.add_argument("--limits", nargs="*", default=[], metavar="SIZE")
     parser.add_argument("--port", type=int, default=7400, help="the first of three")
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     is_new = not arguments.directory.exists()
     (arguments.directory / "coordinator").mkdir(parents=True, exist_ok=True)
     with (
