@@ -11,7 +11,8 @@ from dualgap.solver.problem import Problem
 # The leader plans with this fraction of a worker's memory.
 MAX_MEMORY_FRACTION = 0.8
 SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 40
-DUAL_BYTES_PER_ROW = 20
+# A working copy, two compact copies and the encoded changes.
+DUAL_BYTES_PER_ROW = 16
 MAX_RESIDENT_FRACTION = 0.9
 # A job is admitted only if it also fits without this percentage of the workers.
 MAX_LOST_PERCENT = 30

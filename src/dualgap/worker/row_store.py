@@ -11,11 +11,17 @@ from typing import Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 
-from dualgap.checkpoints.duals import DualArray, Duals, read_duals
+from dualgap.checkpoints.duals import DualArray, read_duals
 from dualgap.errors import MemoryFullError
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.compact_duals import (
+    AnyDuals,
+    CompactDuals,
+    concatenate_duals,
+    create_piece,
+)
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.storage.blob_client import BlobClient
@@ -177,28 +183,38 @@ class RowStore:
             block_ids = tuple(item for item in group.block_ids if blocks[item].key not in held)
             if group.chain and block_ids:
                 missing.append(DualGroup(group.worker_id, group.chain, block_ids))
-        duals = await read_duals(self._blobs, missing, blocks, READ_TIMEOUT) if missing else {}
+        if not missing:
+            return
+        duals = await read_duals(self._blobs, missing, blocks, READ_TIMEOUT)
+        pieces = await run_blocking(lambda: {key: create_piece(duals.pop(key)) for key in [*duals]})
         for group in missing:
             for block_id in group.block_ids:
-                values = duals[block_id]
+                values = CompactDuals([pieces[block_id]])
                 self.stage_duals(
                     group.state, DualArray([blocks[block_id].key], [0, len(values)], values)
                 )
 
     async def get_duals(
-        self, groups: Sequence[DualGroup], blocks: Mapping[int, Block], selected: Selection
-    ) -> list[Duals]:
-        """Return consecutive parts of an attempt's starting duals, which must not be changed."""
-        # Any other state is older, or belongs to an attempt that was not committed.
-        self._duals = {group.state: self._duals.get(group.state, []) for group in groups}
+        self,
+        groups: Sequence[DualGroup],
+        blocks: Mapping[int, Block],
+        selected: Selection,
+        keeps_other_states: bool = False,
+    ) -> AnyDuals:
+        """Return an attempt's starting duals, which must not be changed.
+
+        Any other state is older, or was staged by an attempt that is not committed yet.
+        """
+        states = {group.state: self._duals.get(group.state, []) for group in groups}
+        self._duals = self._duals | states if keeps_other_states else states
         unset = np.broadcast_to(UNSET_DUAL, selected.starts[-1])
-        match list(self._duals.items()):
+        match list(states.items()):
             case [(None, _)]:
-                return [unset]
+                return unset
             case [(_, [part])] if part.keys == selected.keys:
-                return [part.values]
+                return part.values
         await self.load_duals(groups, blocks)
-        duals: dict[int, Duals] = {}
+        duals: dict[int, AnyDuals] = {}
         for group in groups:
             held = {
                 key: part.values[start:stop]
@@ -209,7 +225,7 @@ class RowStore:
                 duals[block.block_id] = (
                     held[block.key] if group.chain else unset[: block.reference.row_count]
                 )
-        return [duals[block_id] for block_id in selected.block_ids]
+        return concatenate_duals([duals[block_id] for block_id in selected.block_ids])
 
     def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
         self._duals.setdefault(state, []).append(duals)

@@ -1,0 +1,88 @@
+"""Committed duals in memory. They are multiples of a quantum, so most need 16 bits instead of 64."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Sequence
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.solver.kernels.arrays import Integers
+from dualgap.solver.kernels.threads import Threads
+
+# A piece fits in the level 2 cache.
+_PIECE_ROW_COUNT = 2**16
+
+
+class Piece(NamedTuple):
+    """The duals are values << shift."""
+
+    values: NDArray[np.signedinteger[Any]]
+    shift: int = 0
+
+
+class CompactDuals:
+    """An immutable sequence of int64. Slices and concatenations share their pieces."""
+
+    def __init__(self, pieces: Iterable[Piece]) -> None:
+        self.pieces = [piece for piece in pieces if len(piece.values)]
+        self._starts = list(accumulate((len(piece.values) for piece in self.pieces), initial=0))
+
+    def __len__(self) -> int:
+        return self._starts[-1]
+
+    def __getitem__(self, rows: slice) -> "CompactDuals":
+        start, stop, _ = rows.indices(len(self))
+        first, last = bisect_right(self._starts, start) - 1, bisect_left(self._starts, stop)
+        return CompactDuals(
+            Piece(values[max(0, start - offset) : stop - offset], shift)
+            for (values, shift), offset in zip(
+                self.pieces[first:last], self._starts[first:last], strict=True
+            )
+        )
+
+    def __array__(self, dtype: object = None, copy: object = None) -> Integers:
+        duals = np.empty(len(self), np.int64)
+        self.copy_values(duals)
+        return duals
+
+    def copy_values(self, target: Integers) -> None:
+        for (values, shift), rows in zip(self.pieces, pairwise(self._starts), strict=True):
+            np.left_shift(values, shift, out=target[slice(*rows)], dtype=np.int64)
+
+
+AnyDuals = Integers | CompactDuals
+
+
+def concatenate_duals(parts: Sequence[AnyDuals]) -> CompactDuals:
+    lists = (part.pieces if isinstance(part, CompactDuals) else [Piece(part)] for part in parts)
+    return CompactDuals(piece for pieces in lists for piece in pieces)
+
+
+def compact_duals(duals: AnyDuals, threads: Threads) -> CompactDuals:
+    """Return a lossless copy."""
+    return CompactDuals(
+        threads.map_items(lambda rows: create_piece(np.asarray(duals[rows])), _split_rows(duals))
+    )
+
+
+def create_piece(duals: Integers) -> Piece:
+    bits = int(np.bitwise_or.reduce(duals))
+    shift = max(0, (bits & -bits).bit_length() - 1)
+    # The type of a negative number is signed.
+    dtype = np.min_scalar_type(min(-1, int(duals.min()) >> shift, ~(int(duals.max()) >> shift)))
+    values = np.right_shift(duals, shift, out=np.empty(len(duals), dtype), casting="unsafe")
+    return Piece(values, shift)
+
+
+def expand_duals(duals: AnyDuals, threads: Threads) -> Integers:
+    """Return a copy. All threads write it, because its pages are slow to touch."""
+    source, target = concatenate_duals([duals]), np.empty(len(duals), np.int64)
+    threads.map_items(lambda rows: source[rows].copy_values(target[rows]), _split_rows(target, 16))
+    return target
+
+
+def _split_rows(duals: AnyDuals, piece_count: int = 1) -> list[slice]:
+    size = piece_count * _PIECE_ROW_COUNT
+    return [slice(start, start + size) for start in range(0, len(duals), size)]
