@@ -1,6 +1,7 @@
 """A job must not exhaust the nodes' memory, and deleted rows must not stay on workers."""
 
 import asyncio
+import weakref
 
 import pytest
 
@@ -8,8 +9,10 @@ from dualgap.errors import InvalidInputError
 from dualgap.node.context import NodeContext
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
+from dualgap.training.messages import CacheBlocks
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EAGER_COLLECTION, Scenario
+from tests.worker.test_worker_state import list_blocks
 
 
 def create_simulation():
@@ -73,3 +76,28 @@ def test_deleted_rows_leave_the_memory_and_disks_of_present_and_absent_workers()
         await wait_until(lambda: count_blocks(workers[0]) == (0, 0))
 
     simulation.run_scenario(delete_rows)
+
+
+def test_deleted_partition_is_unmapped_and_loses_its_spare_copies_while_others_stay():
+    simulation = create_simulation()
+    workers, deleted = simulation.cluster.list_machines("worker"), list_blocks("p0")
+    segment, keys = deleted[0].reference.location.blob, {block.key for block in deleted}
+
+    def count_files(machine):
+        return sum(name.startswith(segment) for name in machine.disks[0].list_files())
+
+    async def delete_partition():
+        await run_job(simulation, "old")
+        for machine in workers:
+            await simulation.client.network.call(machine.address, CacheBlocks(deleted), 5.0)
+        assert all(map(count_files, workers))
+        stores = [machine.node._store.open_blocks.packed_blocks for machine in workers]
+        blocks = weakref.WeakSet(store[key] for store in stores for key in keys & store.keys())
+        assert len(blocks) >= len(keys)
+        await simulation.client.send_change(api.DeleteDataset("window", ("p0",)))
+        await simulation.client.send_change(api.DeleteModel("old"))
+        await wait_until(lambda: not (blocks or any(map(count_files, workers))))
+        assert any(stores)
+        await run_job(simulation, "new")
+
+    simulation.run_scenario(delete_partition)
