@@ -124,7 +124,7 @@ def main() -> None:
     with (
         run_node(arguments, "coordinator"),
         run_node(arguments, "server"),
-        Client(f"http://127.0.0.1:{arguments.port}") as client,
+        Client(f"http://127.0.0.1:{arguments.port}", retry_timeout=600) as client,
     ):
         if is_new:
             import_rows(arguments, client)

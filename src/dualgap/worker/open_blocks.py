@@ -24,6 +24,7 @@ CONCURRENT_BATCHES_PER_THREAD, MIN_CONCURRENT_BATCH_COUNT = 2, 3
 # Blocks that the cache does not hold go to temporary files, beyond this fraction of the memory
 # that is left for rows.
 MAX_HEAP_FRACTION = 0.5
+MAX_COPIED_FRACTION = 0.75
 
 
 def count_stored_bytes(blocks: Iterable[Block]) -> int:
@@ -40,7 +41,7 @@ class OpenBlocks:
         self.heap_byte_count = 0
         self._cache, self._threads = cache, threads
         self.heap_sizes: dict[int, int] = {}
-        self._max_heap_size = math.inf
+        self._max_heap_size, self._has_spare_memory = math.inf, True
         # Each file has a position in [0, 1), and is streamed from _resident_fraction on. The
         # positions are spread evenly over any run of files.
         self._positions = weakref.WeakKeyDictionary[FileMap, float]()
@@ -79,19 +80,21 @@ class OpenBlocks:
         if not self.blocks:
             self._local_dictionary, self._sample_size = None, 0
 
+    def has_spare_memory(self) -> bool:
+        """Return whether the solver may copy all blocks to the heap."""
+        return self._has_spare_memory
+
     def limit_resident_blocks(self, added_blocks: Sequence[Block], feature_count: int) -> None:
         """Stream the blocks for which the duals and the features leave no memory."""
         blocks = [*self.blocks.values(), *added_blocks]
-        row_count, size = (
-            sum(item.reference.row_count for item in blocks),
-            count_stored_bytes(blocks),
-        )
+        row_count = sum(item.reference.row_count for item in blocks)
+        size = count_stored_bytes(blocks)
         limit = compute_resident_bytes(self.memory_byte_count, row_count, feature_count)
         fraction, self._max_heap_size = 1.0, MAX_HEAP_FRACTION * limit
+        self._has_spare_memory = size + self.heap_byte_count <= MAX_COPIED_FRACTION * limit
         if size > max(limit, self.heap_byte_count):
-            limit -= (
-                self.heap_byte_count + MAPPED_WINDOW_COUNT * WINDOW_SOURCE_COUNT * MAX_FILE_SIZE
-            )
+            limit -= MAPPED_WINDOW_COUNT * WINDOW_SOURCE_COUNT * MAX_FILE_SIZE
+            limit -= self.heap_byte_count
             fraction = max(0.0, limit / (size - self.heap_byte_count))
         if fraction != self._resident_fraction:
             self._resident_fraction = fraction

@@ -1,4 +1,4 @@
-"""Committed duals in memory. They are multiples of a quantum, so most need 16 bits instead of 64."""
+"""Committed duals in memory. They are multiples of a quantum, so most need only 16 bits."""
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
