@@ -18,7 +18,7 @@ from dualgap.storage.digests import Buffer
 MAX_MAP_COUNT = 30_000
 # Linux reads at most the device's readahead size for one MADV_WILLNEED.
 PREFETCH_BYTE_COUNT = 128 << 10
-_MAP_FIXED, _MAP_FAILED, _SA_SIGINFO = 0x10, 2**64 - 1, 4
+_MAP_FIXED, _MAP_FAILED, _MADV_PAGEOUT, _SA_SIGINFO = 0x10, 2**64 - 1, 21, 4
 _SIGNAL_ADDRESS_INDEX = 2  # The word of siginfo_t that is si_addr.
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -53,9 +53,14 @@ class FileMap:
         """Read the file into the page cache, in the background."""
         _PREFETCH_EXECUTOR.submit(self._request_pages)
 
-    def release_pages(self) -> None:
+    def unmap_pages(self) -> None:
         """Remove the pages from this process. The next access maps or reads them again."""
         _libc.madvise(self._address, self._size, mmap.MADV_DONTNEED)
+
+    def release_pages(self) -> None:
+        """Also free the page cache. Otherwise Linux evicts resident files for streamed ones."""
+        _libc.madvise(self._address, self._size, _MADV_PAGEOUT)
+        self.unmap_pages()
 
     def _request_pages(self) -> None:
         for offset in range(0, self._size, PREFETCH_BYTE_COUNT):

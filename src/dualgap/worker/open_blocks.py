@@ -80,6 +80,10 @@ class OpenBlocks:
         if not self.blocks:
             self._local_dictionary, self._sample_size = None, 0
 
+    @property
+    def is_streaming(self) -> bool:
+        return self._resident_fraction < 1
+
     def has_spare_memory(self) -> bool:
         """Return whether the solver may copy all blocks to the heap."""
         return self._has_spare_memory

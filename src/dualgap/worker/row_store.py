@@ -29,6 +29,7 @@ from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import Block, DualGroup, select_block
 from dualgap.training.memory import estimate_dual_bytes, require_memory
+from dualgap.worker.free_memory import trim_heap
 from dualgap.worker.open_blocks import READ_TIMEOUT, OpenBlocks, count_stored_bytes
 
 logger = logging.getLogger(__name__)
@@ -101,7 +102,7 @@ class RowStore:
         Unless function returns, the solver and its rows are discarded, so that the next load
         verifies them again. A cancellation does not interrupt function, but it hides an exception.
         """
-        self._solver = self._solver or WorkerSolver(self.threads)
+        self._solver = self._solver or WorkerSolver(self.threads, self.open_blocks.has_spare_memory)
         if len(self._solver.blocks) < len(self.blocks):
             keys = (key for key in self.blocks if key not in self._solver.blocks)
             self._solver.add_blocks({key: self.open_blocks.packed_blocks[key] for key in keys})
@@ -110,6 +111,8 @@ class RowStore:
 
         def call_function() -> Result:
             nonlocal has_returned
+            if self.open_blocks.is_streaming:
+                trim_heap()  # Each thread's arena may keep 128 MB that the rows need.
             try:
                 result = function(solvers.pop(), *args, **kwargs)
             except Exception as error:
