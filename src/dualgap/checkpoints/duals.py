@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.codecs import decode_integers, encode_integers
 from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.compact_duals import AnyDuals
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Digest, compute_digest
@@ -49,14 +50,14 @@ class DualArray(NamedTuple):
 
     keys: list[int]
     starts: list[int]
-    values: Duals
+    values: AnyDuals
 
 
 class DualParent(NamedTuple):
     """values has the layout of a DualArray, and is_member marks the blocks that state covers."""
 
     state: Digest | None
-    values: Duals
+    values: AnyDuals
     is_member: list[bool]
 
 
@@ -65,9 +66,9 @@ def encode_duals(duals: DualArray, parent: DualParent, threads: Threads) -> tupl
 
     def encode_chunk(part: slice) -> tuple[bytes, Digest]:
         rows = slice(duals.starts[part.start], duals.starts[part.stop])
-        values = duals.values[rows]
+        values = np.asarray(duals.values[rows])
         if parent.is_member[part.start]:
-            values = values - parent.values[rows]
+            values = values - np.asarray(parent.values[rows])
         return (payload := encode_integers(values)), compute_digest(payload)
 
     keys, row_counts, bounds = duals.keys, tuple(np.diff(duals.starts).tolist()), [0]

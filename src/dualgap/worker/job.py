@@ -13,6 +13,7 @@ from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.runtime.tasks import TaskSet
 from dualgap.solver.local.block_table import StateMismatchError
+from dualgap.solver.local.compact_duals import compact_duals
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
 from dualgap.solver.problem import Problem
@@ -113,7 +114,9 @@ class WorkerJob:
             if not store.has_blocks(selected):
                 owned = map(self._blocks.__getitem__, assigned_ids)
                 rows = tasks.start_task(store.load_rows(selected.blocks, owned))
-            duals = await store.get_duals(request.groups, self._blocks, selected)
+            duals = await store.get_duals(
+                request.groups, self._blocks, selected, request.is_evaluation
+            )
             if rows is not None:
                 await rows
         timer.end_phase("load")
@@ -126,11 +129,7 @@ class WorkerJob:
             async with store.lock:
                 if not store.has_blocks(selected):
                     raise UnavailableError("the rows of this attempt were released")
-                if len(duals) > 1:
-                    duals = [await store.run_solver(WorkerSolver.concatenate_duals, duals)]
-                step = StepInput(
-                    self._problem, request.parameters, payloads, selected.items, *duals
-                )
+                step = StepInput(self._problem, request.parameters, payloads, selected.items, duals)
                 result = await store.run_solver(self._compute_result, control, step, timer)
                 is_complete = result.completed_count == len(block_ids)
                 has_update = request.phase == "pass" or (is_complete and not request.is_evaluation)
@@ -253,7 +252,10 @@ class WorkerJob:
         block_ids = tuple(selected.block_ids[:count])
         is_member = list(map(set(group.block_ids).__contains__, block_ids))
         parent = DualParent(group.state, step.duals, is_member)
-        content, location = await run_blocking(encode_duals, duals, parent, self._store.threads)
+        threads = self._store.threads
+        (content, location), values = await run_blocking(
+            lambda: (encode_duals(duals, parent, threads), compact_duals(duals.values, threads))
+        )
         staged = DualGroup(self._context.node_id, (*group.chain, location), block_ids)
-        self._store.stage_duals(staged.state, duals)
+        self._store.stage_duals(staged.state, duals._replace(values=values))
         return staged, content

@@ -18,6 +18,7 @@ from dualgap.solver.local.block_scanner import (
     create_shared_limbs,
 )
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock
+from dualgap.solver.local.compact_duals import AnyDuals, expand_duals
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.integer_repair import choose_dual_changes
@@ -35,7 +36,6 @@ _MIN_CALLS_PER_THREAD = 2
 _MAX_UNCOPIED_PASS_COUNT = 2
 # Statistics of less than this fraction of the rows number their features separately.
 _MAX_SMALL_SCAN_FRACTION = 0.25
-_COPY_ROW_COUNT = 2**20
 
 
 class StepInput(NamedTuple):
@@ -45,7 +45,7 @@ class StepInput(NamedTuple):
     parameters: StepParameters
     payloads: Sequence[ModelPayloads]
     selection: Sequence[BlockSelection]
-    duals: Integers
+    duals: AnyDuals
 
 
 @dataclass(frozen=True)
@@ -117,7 +117,7 @@ class WorkerSolver:
         self._model.release_records()
         if not problem.is_warm:  # Several passes follow.
             self._uncopied_pass_count = 0
-        duals, limbs = self.concatenate_duals([step.duals]), create_shared_limbs(self._space)
+        duals, limbs = expand_duals(step.duals, self.threads), create_shared_limbs(self._space)
         factor, quantum = problem.inherited_dual_factor, step.parameters.passes.quantum
         count, statistics = scanner.add_statistics(problem, factor, quantum, duals, limbs, clock)
         first_rows = scanner.table.first_rows
@@ -139,7 +139,7 @@ class WorkerSolver:
 
     def evaluate_blocks(self, step: StepInput, clock: Clock) -> StepResult:
         scanner = self._create_scanner(step, True)
-        duals = step.duals
+        duals = expand_duals(step.duals, self.threads)
         count, row_sums = scanner.evaluate_rows(step.parameters.repair, duals, clock)
         row_count = int(scanner.table.first_rows[count])
         return StepResult(WorkerReport(len(duals), row_count, tuple(row_sums.tolist())), count)
@@ -186,7 +186,7 @@ class WorkerSolver:
     ) -> StepResult:
         """Run a SOLVE or a REPAIR step. It changes neither step nor last, so it can be repeated."""
         problem, parameters, passes = step.problem, step.parameters, step.parameters.passes
-        duals, generator = self.concatenate_duals([step.duals]), np.random.default_rng(seed)
+        duals, generator = expand_duals(step.duals, self.threads), np.random.default_rng(seed)
         thread_count = self._count_threads(len(duals))
         self._uncopied_pass_count -= self._uncopied_pass_count > 0
         blocks = [self.blocks[item.key] for item in step.selection]
@@ -210,7 +210,7 @@ class WorkerSolver:
             if clock() < 1 and row_count == len(duals):
                 runner.visit_rows(clock)
         if passes.revisit_fraction and clock() < 1:
-            runner.revisit_rows(step.duals, passes.revisit_fraction, clock)
+            runner.revisit_rows(np.asarray(step.duals), passes.revisit_fraction, clock)
         repair = parameters.dense.integer_repair
         if repair is not None and any(item.key == repair.block_key for item in step.selection):
             runner.change_duals(*choose_dual_changes(problem, repair, rows, duals, generator))
@@ -235,22 +235,6 @@ class WorkerSolver:
     def encode_updates(self, result: StepResult) -> StepResult:
         """Complete the result of the solve_step that has just ended."""
         return replace(result, updates=self._model.encode_updates())
-
-    def concatenate_duals(self, parts: Sequence[Integers]) -> Integers:
-        """Copy on all threads, because the pages of the result are slow to touch."""
-        pieces, count = dict[int, list[Integers]](), 0
-        for part in parts:
-            for start in range(0, len(part), _COPY_ROW_COUNT):
-                piece = part[start : start + _COPY_ROW_COUNT]
-                pieces.setdefault(count // _COPY_ROW_COUNT, []).append(piece)
-                count += len(piece)
-        duals = np.empty(count, np.int64)
-        outputs = np.split(duals, np.cumsum([sum(map(len, item)) for item in pieces.values()]))
-        self.threads.map_items(
-            lambda pair: np.concatenate(pair[0], out=pair[1]),
-            zip(pieces.values(), outputs, strict=False),
-        )
-        return duals
 
     def _choose_scan_solver(self, step: StepInput) -> "WorkerSolver":
         """Statistics have sums for all features of a space, so a few blocks get their own."""
