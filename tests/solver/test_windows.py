@@ -28,9 +28,9 @@ class Source:
 
 
 def create_blocks(mapped):
-    """Two blocks share a file, and a third of the files are resident."""
+    """The blocks of four files alternate, and a third of the files are resident."""
     sources = [Source(mapped) if index % 3 else None for index in range(300)]
-    return [SimpleNamespace(source=sources[index // 2]) for index in range(600)]
+    return [SimpleNamespace(source=sources[index // 8 * 4 + index % 4]) for index in range(600)]
 
 
 @pytest.mark.parametrize("stride", [1, 7, 1000])
@@ -40,9 +40,10 @@ def test_windows_have_each_tile_once_and_only_prefetched_sources(stride):
     for window in windows.list_windows(blocks, tiles, np.random.default_rng(0)):
         sources = [blocks[index].source for index in window >> TILE_SHIFT]
         assert set(sources) - {None} <= mapped
-        assert stride > 1 or sources.count(None) / len(sources) == pytest.approx(1 / 3, abs=0.02)
+        assert stride > 1 or sources.count(None) / len(sources) == pytest.approx(1 / 3, abs=0.15)
         visited += window.tolist()
     assert (sorted(visited), mapped) == (tiles.tolist(), set())
+    assert max(block.source.prefetch_count for block in blocks if block.source) == 1
 
 
 def test_scan_that_ends_early_releases_its_sources():

@@ -1,12 +1,12 @@
 """The order and the readahead for rows that exceed a worker's memory.
 
-A block with a source is streamed: the pages of that file, which neighbouring blocks share, are
+A block with a source is streamed: the pages of that file, which several blocks share, are
 requested shortly before a visit and released after it. The other blocks are resident.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left
 from collections.abc import Generator, Iterable, Sequence
-from itertools import groupby
+from itertools import accumulate
 from typing import TypeVar
 
 import numpy as np
@@ -26,43 +26,36 @@ def stream_parts(
     blocks: Sequence[PackedBlock], parts: Iterable[tuple[int, Part]]
 ) -> Generator[Part, None, None]:
     """Yield each part of a scan. It comes with the index of its first block, and those ascend."""
-    runs = _list_runs(blocks)
-    stops = [stop for _, _, stop in runs]
-    indexed = ((bisect_right(stops, block_index), part) for block_index, part in parts)
-    return _stream_sources([source for source, _, _ in runs], indexed)
+    last_indices = {block.source: index for index, block in enumerate(blocks)}
+    sources = [source for source in last_indices if source is not None]
+    # The blocks of several sources may alternate. A source is left once all earlier ones are.
+    ends = list(accumulate(map(last_indices.__getitem__, sources), max))
+    return _stream_sources(sources, ((bisect_left(ends, index), part) for index, part in parts))
 
 
 def list_windows(
     blocks: Sequence[PackedBlock], tiles: Integers, generator: np.random.Generator
 ) -> Generator[Integers, None, None]:
-    """Divide the ascending tiles into random streamed runs, each with random resident tiles."""
-    is_resident, streamed = np.ones(len(tiles), bool), []
-    for source, first_block, stop_block in _list_runs(blocks):
-        start, stop = tiles.searchsorted([first_block << TILE_SHIFT, stop_block << TILE_SHIFT])
-        is_resident[start:stop] = False
-        streamed += [(source, tiles[start:stop])] if start < stop else []
-    if not streamed:
+    """Divide tiles into those of random sources, each window with random resident tiles."""
+    sources = [item for item in {block.source: 0 for block in blocks} if item is not None]
+    if not sources:
         yield tiles
         return
-    streamed = [streamed[index] for index in generator.permutation(len(streamed))]
-    resident, count = generator.permutation(tiles[is_resident]), len(streamed)
-
-    def create_window(start: int) -> tuple[int, Integers]:
-        stop = start + WINDOW_SOURCE_COUNT
-        share = resident[start * len(resident) // count : stop * len(resident) // count]
-        return start, np.concatenate([share, *(run for _, run in streamed[start:stop])])
-
-    windows = map(create_window, range(0, count, WINDOW_SOURCE_COUNT))
-    yield from _stream_sources([source for source, _ in streamed], windows)
-
-
-def _list_runs(blocks: Sequence[PackedBlock]) -> list[tuple[PageSource, int, int]]:
-    """Return each run of blocks that have one source, and its range of indices."""
-    runs, stop = [], 0
-    for source, members in groupby([block.source for block in blocks]):
-        start, stop = stop, stop + len(list(members))
-        runs += [] if source is None else [(source, start, stop)]
-    return runs
+    count = len(sources)
+    sources = [sources[index] for index in generator.permutation(count)]
+    indices: dict[PageSource | None, int] = {item: index for index, item in enumerate(sources)}
+    tile_sources = np.take([indices.get(item.source, -1) for item in blocks], tiles >> TILE_SHIFT)
+    is_resident = tile_sources < 0
+    tile_sources[is_resident] = generator.integers(count, size=np.count_nonzero(is_resident))
+    # The first window is the incomplete one, because the last one decides the result most.
+    offset = -count % WINDOW_SOURCE_COUNT
+    tile_windows = ((tile_sources + offset) // WINDOW_SOURCE_COUNT).astype(np.uint16)
+    windows = np.split(
+        tiles[tile_windows.argsort(kind="stable")], np.bincount(tile_windows).cumsum()
+    )
+    starts = range(-offset, count, WINDOW_SOURCE_COUNT)
+    parts = (pair for pair in zip(starts, windows, strict=False) if len(pair[1]))
+    yield from _stream_sources(sources, parts)
 
 
 def _stream_sources(
