@@ -44,7 +44,7 @@ def create_ranked_copies(
         (block, content), header = item, item[0].header
         content[: header.byte_count] = np.frombuffer(block.content, np.uint8)
         if file := find_map(block.content):
-            file.release_pages()
+            file.unmap_pages()
         tiles, seed = np.empty((header.tile_count, 4), np.int64), np.uint64(header.seed)
         count = _list_features(content, seed, header.row_count, tiles, features[thread])
         if count < 0 or not replace_by_ranks(numbering, features[thread], count):
