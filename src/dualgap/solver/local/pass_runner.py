@@ -41,9 +41,10 @@ Clock = Callable[[], float]
 # The rows of a tile are correlated, and with few tiles the local model would follow one at a time.
 # A worker with fewer rows than the first therefore shuffles the rows of this many random tiles.
 # So does every revisit, which would otherwise repeat the order within each tile many times.
-_MIN_UNSHUFFLED_ROW_COUNT, _SHUFFLED_TILE_COUNT = 2**18, 32
-# A kernel call processes at least this many rows, which repays the call, and at most this many.
-MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 2048, 65_536, 128
+_MIN_UNSHUFFLED_ROW_COUNT, _SHUFFLED_TILE_COUNT = 2**18, 256
+# A kernel call processes at least this many rows, unless the threads would then get too few
+# calls, and at most this many. Rows are shuffled only within a call.
+MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 8192, 65_536, 128
 # A worker whose rows lag its clock ends earlier, because it also sends its update more slowly.
 _LAG_FACTOR = 3.0
 _MAX_REVISIT_COUNT = 16
@@ -59,7 +60,8 @@ class PassRows(NamedTuple):
 
 def choose_call_size(row_count: int, thread_count: int) -> int:
     rows = row_count // (_CALLS_PER_THREAD * thread_count)
-    return min(_MAX_CALL_ROWS, max(MIN_CALL_ROWS, rows))
+    min_rows = min(MIN_CALL_ROWS, row_count // thread_count**2)
+    return min(_MAX_CALL_ROWS, max(1, min_rows, rows))
 
 
 class PassRunner:
@@ -164,6 +166,7 @@ class PassRunner:
         state, table, key = self._states[thread], self._rows.table, (thread, call.shuffle_seed > 0)
         if key not in self._chunks:
             tile_count = _SHUFFLED_TILE_COUNT if call.shuffle_seed else CHUNK_TILE_COUNT
+            tile_count = min(tile_count, len(self._tiles))
             self._chunks[key] = create_chunk(table, tile_count), create_chunk(table, tile_count)
         chunks = self._chunks[key]
         row_count = visit_tiles(

@@ -23,15 +23,15 @@ from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.integer_repair import choose_dual_changes
 from dualgap.solver.local.model import LocalModel, ModelPayloads
-from dualgap.solver.local.pass_runner import MIN_CALL_ROWS, Clock, PassRows, PassRunner
+from dualgap.solver.local.pass_runner import Clock, PassRows, PassRunner
 from dualgap.solver.local.shard_features import encode_statistics
 from dualgap.solver.local.square_sums import SquareSums
 from dualgap.solver.method.frequent_columns import decode_singles
 from dualgap.solver.parameters import PassMeasures, StepKind, StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 
-# A thread is worth its private records and its larger sigma if it gets this many kernel calls.
-_MIN_CALLS_PER_THREAD = 2
+# A thread is worth its private records and its larger sigma if it gets this many rows.
+_MIN_THREAD_ROW_COUNT = 4096
 # Ranked copies cost as much time as they save in this many passes.
 _MAX_UNCOPIED_PASS_COUNT = 2
 # Statistics of less than this fraction of the rows number their features separately.
@@ -169,14 +169,16 @@ class WorkerSolver:
     ) -> None:
         """Do the work of prepare_step, unless it has been done with these arguments."""
         self.select_blocks(problem, selection)
+        count = self._count_threads(sum(self.blocks[item.key].row_count for item in selection))
         if not self._can_copy_rows():
             self._space.discard_copies()
         elif self._uncopied_pass_count == 0:
+            # This reads the mapped blocks, so it precedes the release of their pages.
+            self._space.find_spread_features(count)
             self._space.copy_blocks()
             self._uncopied_pass_count = -1
         inputs = self._space.generation, problem, payloads, selection, last_updates, change_scale
         if self._model.pass_inputs != inputs:
-            count = self._count_threads(sum(self.blocks[item.key].row_count for item in selection))
             self._model.apply_payloads(problem, payloads, last_updates, change_scale, count)
             self._space.create_table(selection, count)
             self._model.pass_inputs = inputs
@@ -264,7 +266,7 @@ class WorkerSolver:
         return scale * scanner.compute_slack_factor(duals)
 
     def _count_threads(self, row_count: int) -> int:
-        useful_count = row_count // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS)
+        useful_count = row_count // _MIN_THREAD_ROW_COUNT
         return max(1, min(self.threads.count, useful_count))
 
     def _create_space(
