@@ -11,7 +11,7 @@ from sklearn.metrics import hinge_loss, log_loss, mean_squared_error, roc_auc_sc
 from dualgap.cli.main import main
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.formats.readers import describe_source
-from dualgap.model.metrics import MetricSums, compute_metric_sums, merge_metric_sums, report_metrics
+from dualgap.model.metrics import MetricSums, merge_metric_sums, report_metrics, sum_checked_metrics
 from dualgap.model.model_file import (
     decode_model,
     load_model,
@@ -23,6 +23,10 @@ from dualgap.runtime.output_files import open_output
 from dualgap.schema.specification import FeatureSpecification, ReadOptions
 from dualgap.scoring.evaluation import evaluate_files
 from tests.formats.comparison import create_model, encode_model, read_file, write_file
+
+
+def compute_metric_sums(model, rows):
+    return sum_checked_metrics(model, (model.compute_margins(rows), rows.labels, rows.weights), 1.0)
 
 
 def compute_metrics(model, rows):

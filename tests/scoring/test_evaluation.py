@@ -11,7 +11,7 @@ from sklearn.metrics import log_loss, roc_auc_score
 from dualgap.cli.main import main
 from dualgap.errors import InvalidInputError
 from dualgap.formats.readers import describe_source, read_rows
-from dualgap.model.metrics import compute_metric_sums, merge_metric_sums, report_metrics
+from dualgap.model.metrics import merge_metric_sums, report_metrics, sum_checked_metrics
 from dualgap.model.model_file import save_model
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.sampling import correct_rows, correct_summary
@@ -21,6 +21,10 @@ from dualgap.schema.specification import ReadOptions
 from dualgap.scoring import evaluation
 from dualgap.scoring.evaluation import evaluate_files
 from tests.model.test_models import create_model
+
+
+def compute_metric_sums(model, rows):
+    return sum_checked_metrics(model, (model.compute_margins(rows), rows.labels, rows.weights), 1.0)
 
 
 @pytest.mark.parametrize("sampling_rate", [1, 0.1])

@@ -12,7 +12,6 @@ from dualgap.errors import InvalidInputError
 from dualgap.model.linear_model import Model, ModelMetadata, compute_sigmoid
 from dualgap.rows.labels import validate_labels
 from dualgap.rows.sampling import Floats, compute_positive_fractions, correct_labels_and_weights
-from dualgap.rows.sparse_rows import Rows
 
 DEFAULT_BIN_COUNT = 4096
 MAX_CALIBRATION_BIN_COUNT = 100
@@ -54,13 +53,6 @@ class MetricSums(msgspec.Struct, frozen=True, array_like=True):
     @property
     def bins(self) -> NDArray[np.void]:
         return np.frombuffer(self.histogram, BIN_TYPE)
-
-
-def compute_metric_sums(
-    model: Model, rows: Rows, negative_sampling_rate: float = 1.0
-) -> MetricSums:
-    columns = model.compute_margins(rows), rows.labels, rows.weights
-    return sum_checked_metrics(model, columns, negative_sampling_rate)
 
 
 def sum_checked_metrics(

@@ -11,7 +11,7 @@ from dualgap import Client, LocalCluster
 from dualgap.cli.main import main
 from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, InvalidInputError, NotCertifiedError, UnavailableError
-from dualgap.operations import block_groups
+from dualgap.operations import audit_tasks, block_groups
 from dualgap.protocol.api import GetVersion, OpenImport
 from dualgap.rows.packed.reader import decode_block
 from dualgap.solver.local.block_table import pack_rows
@@ -251,3 +251,21 @@ def test_calibrated_version_matches(shared_client, unique_name):
     version = shared_client.train_model(unique_name, unique_name, gap=1e-2)
     assert read_record(shared_client, version.manifest, Manifest).step.kind == StepKind.CALIBRATE
     assert shared_client.audit_version(unique_name).mismatches == []
+
+
+def test_audit_in_batches_of_one_block_has_the_same_bounds(
+    shared_client, audited_version, monkeypatch
+):
+    expected, batch_sizes = shared_client.audit_version(MODEL), []
+    add_blocks = audit_tasks.RowAuditor.add_blocks
+
+    def count_blocks(auditor, blocks, *arguments):
+        batch_sizes.append(len(blocks))
+        add_blocks(auditor, blocks, *arguments)
+
+    monkeypatch.setattr(audit_tasks.RowAuditor, "add_blocks", count_blocks)
+    monkeypatch.setattr(audit_tasks, "MIN_BATCH_BYTE_COUNT", 1)
+    monkeypatch.setattr(audit_tasks, "BATCH_BYTES_PER_COLUMN", 0)
+    report = shared_client.audit_version(MODEL)
+    assert len(batch_sizes) > 2 and set(batch_sizes) == {1} and report.mismatches == []
+    assert (report.primal, report.dual) == pytest.approx((expected.primal, expected.dual), 1e-12)
