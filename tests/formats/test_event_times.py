@@ -117,6 +117,24 @@ def test_hive_directories(tmp_path, suffix, directory, time_column, expected, fe
     assert list_features(path, time_column=time_column) == (*features, "site")
 
 
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize(
+    ("directory", "columns"),
+    [
+        ("dt=2024-01-31/hour=3", {"dt": date(2024, 1, 31), "hour": 3}),
+        ("dt=20240131/hour=3", {"dt": 20240131, "hour": 3}),
+        ("dt=2024-01-31/hour=03", {"hour": "03"}),
+        ("year=2024/month=1/day=31/hour=3", {"year": 2024, "month": 1, "day": 31, "hour": 3}),
+    ],
+)
+def test_hive_directories_whose_columns_are_also_in_the_file(tmp_path, suffix, directory, columns):
+    cells = {name: [value] * 2 for name, value in columns.items()}
+    path = write_table(tmp_path / directory / f"a.{suffix}", **cells)
+    for time_column in directory.partition("=")[0], "hour":
+        assert read_times(path, time_column) == [HOUR] * 2
+        assert list_features(path, time_column=time_column) == ("site",)
+
+
 def test_hour_of_a_time_is_a_feature_if_it_is_listed(tmp_path):
     path = write_table(tmp_path / "a.parquet", day=[date(2024, 1, 31)] * 2, hour=[3, 0])
     assert read_times(path, "day,hour") == [HOUR, DAY]

@@ -159,8 +159,12 @@ def resolve_event_time(schema: TableSchema, request: ReadRequest) -> EventTime |
         if options.time_resolution:
             raise InvalidInputError("--time-resolution needs --time-column")
         return msgspec.UNSET
-    if len(names) == 1 and names[0] in schema.constants:
-        names = _list_time_directories(schema.constants, names[0])
+    # Polars also writes the columns of the directories into the files, so they are no constants.
+    directories = {
+        normalize_name(key): text for key, text in find_partition_values(request.path).items()
+    }
+    if len(names) == 1 and names[0] in directories:
+        names = _list_time_directories(directories, names[0])
     if repeated := [name for name in names if schema.names.count(name) > 1]:
         raise InvalidInputError(f"the time column {_list_names(repeated)} occurs more than once")
     if stored and not options.time_resolution:
