@@ -124,6 +124,15 @@ def check_partition(client, partition, path, options):
     assert (partition.summary.row_count, partition.invalid_row_count) == (expected.row_count, 2)
 
 
+def test_first_invalid_row_is_named_although_a_later_part_fails_sooner(disks):
+    rows, path = np.arange(2 * parquet.MIN_PART_ROW_COUNT), disks / "a/logs/rows.parquet"
+    is_invalid = np.isin(rows - parquet.MIN_PART_ROW_COUNT, [-1, 0])
+    table = pa.table({"label": pa.array(rows % 2, mask=is_invalid), "user": rows})
+    pq.write_table(table, path, row_group_size=2**14)
+    with pytest.raises(InvalidInputError, match=f"row {parquet.MIN_PART_ROW_COUNT}:"):
+        disks.client.import_files(disks.dataset, path)
+
+
 def test_workers_divide_a_file_and_store_the_blocks_that_a_client_does(disks, monkeypatch):
     async def count_request(self, workers, request):
         part_counts[workers[0].node_id] += isinstance(request, ImportWorkerPart)

@@ -7,6 +7,7 @@ from contextlib import aclosing
 import msgspec
 from msgspec.structs import replace
 
+from dualgap.errors import InvalidInputError
 from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.ingest.importer import BlockRun, PartitionWriter, Segment, write_part
 from dualgap.ingest.parser_pool import ParseReplies, ParseResult
@@ -49,7 +50,11 @@ async def write_file(
     turns[0].set()
 
     async def add_part(index: int) -> ParseResult:
-        part = await write_file_part(index)
+        try:
+            part = await write_file_part(index)
+        except InvalidInputError:
+            await turns[index].wait()  # An earlier part may have the file's first invalid row.
+            raise
         await turns[index].wait()
         run = part.run
         if run.blocks and writer.sketch:
