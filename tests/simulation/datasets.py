@@ -1,7 +1,7 @@
 """The partitions that clients import, and objective values computed without the solver."""
 
 import functools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import scipy.optimize
@@ -24,6 +24,10 @@ from dualgap.storage.records import encode_record
 PARTITION_SHAPES = {"p0": (60, 8), "p1": (40, 9), "p2": (30, 11), "large": (800, 11)}
 PARTITION_SHAPES["huge"] = 3200, 11
 SMALL_IDENTITIES = ("p0", "p1", "p2")
+# These have event times. Each has a few rows of the previous hour, which expire before its others.
+HOURS = {f"hour-{hour}": hour for hour in range(1, 10)}
+PARTITION_SHAPES |= {identity: (20 + hour, 11) for identity, hour in HOURS.items()}
+WINDOW_HOURS, HALF_LIFE_HOURS = 6, 2
 MAX_FEATURE_COUNT = 11
 ROWS_PER_BLOCK = 20
 
@@ -58,9 +62,19 @@ def generate_arrays(identity):
     return matrix, labels, generator.choice([1.0, 1.0, 2.5], row_count)
 
 
+def generate_hours(identity):
+    return HOURS[identity] - (np.arange(PARTITION_SHAPES[identity][0]) % 7 == 6)
+
+
+@functools.cache
+def create_original_rows(identity):
+    rows = create_rows(*generate_arrays(identity))
+    return replace(rows, times=3600 * generate_hours(identity)) if identity in HOURS else rows
+
+
 @functools.cache
 def encode_partition(identity):
-    rows = create_rows(*generate_arrays(identity))
+    rows = create_original_rows(identity)
     blocks = list(split_into_blocks([rows], ROWS_PER_BLOCK))
     # p0 and p1 share a dictionary, and so do the others, so the deletion of one must retain it.
     dictionary = assemble_dictionary([2.5], [0], range(1, PARTITION_SHAPES[identity][1] // 2 + 1))
@@ -71,7 +85,13 @@ def encode_partition(identity):
         location = BlobRange(compute_digest(segment), offset, len(content), compute_digest(content))
         references.append(BlockReference(location, block.row_count, block.nonzero_count))
         offset += len(content)
-    block_list = BlockList(tuple(references), dictionary=dictionary.digest)
+    intervals = {
+        start: summarize_rows(
+            create_rows(*(array[rows.times == start] for array in generate_arrays(identity)))
+        )
+        for start in (np.unique(rows.times).tolist() if identity in HOURS else ())
+    }
+    block_list = BlockList(tuple(references), (), dictionary.digest, tuple(intervals.values()))
     digest, feature_count = compute_digest(encode_record(block_list)), PARTITION_SHAPES[identity][1]
     specification, summary = FeatureSpecification(), summarize_rows(rows)
     row_identity = sketch_rows(rows, specification)[0].create_identity(specification)
@@ -83,18 +103,21 @@ def encode_partition(identity):
         feature_count,
         row_identity=row_identity,
         dictionary=dictionary.digest,
+        interval_row_counts=tuple((start, item.row_count) for start, item in intervals.items()),
     )
     return EncodedPartition(partition, segment, block_list, dictionary)
 
 
 @functools.cache
 def concatenate_arrays(identities):
-    return tuple(map(np.concatenate, zip(*map(generate_arrays, identities), strict=True)))
-
-
-@functools.cache
-def create_original_rows(identities):
-    return create_rows(*concatenate_arrays(identities))
+    """The row weights include the window and the half-life that every job on HOURS has."""
+    arrays = zip(*map(generate_arrays, identities), strict=True)
+    matrix, labels, row_weights = map(np.concatenate, arrays)
+    if identities[0] in HOURS:
+        hours = np.concatenate(list(map(generate_hours, identities)))
+        ages = hours.max() - hours
+        row_weights *= 2 ** (-ages / HALF_LIFE_HOURS) * (ages < WINDOW_HOURS)
+    return matrix, labels, row_weights
 
 
 def compute_objective(identities, objective, weights, intercept):

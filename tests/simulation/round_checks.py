@@ -207,8 +207,14 @@ class RoundChecker:
         require_property(is_same, "model", f"round {manifest.round} serves other weights")
         base = replicas.get_record(manifest.base, Manifest)
         auditor = RowAuditor(problem, manifest.solver, *model, Threads())
-        rows = create_original_rows(tuple(partition.identity for partition in plan.partitions))
-        auditor.add_blocks([pack_rows(rows)], [BlockSelection(0)], [self._read_duals(manifest)])
+        rows = [create_original_rows(partition.identity) for partition in plan.partitions]
+        selections = [
+            BlockSelection(index, (scale, scale), decay=decay)
+            for index, (scale, decay) in enumerate(plan.list_weightings()[: len(rows)])
+        ]
+        bounds = np.cumsum([item.row_count for item in rows])
+        duals = np.split(self._read_duals(manifest), bounds[:-1])
+        auditor.add_blocks(list(map(pack_rows, rows)), selections, duals)
         row_audit, updates = auditor.finish_audit()
         shard_audits = []
         for index, update in enumerate(updates):

@@ -218,6 +218,26 @@ def add_worker_changes(scenario):
     )
 
 
+def add_event_time(scenario):
+    """Slide a window with a half-life. Further faults hit the first rounds of its warm starts."""
+    generator = random.Random(f"event_time/{scenario.seed}")
+    kinds = "kill", "pause", "power_loss", "cache_damage"
+    faults = tuple(
+        replace(
+            _generate_fault(generator, kinds, FAULT_SECONDS[:3]),
+            trigger=generator.choice(["LoadBlocks", "LoadBlocks", "LoadBlocksReply", "RunAttempt"]),
+        )
+        for _ in range(generator.randint(2, 6))
+    )
+    return replace(
+        scenario,
+        activities=("slide_window", *scenario.activities[1:]),
+        target_gap=max(scenario.target_gap, 0.03),
+        max_rounds=12,
+        fault_sequences=(*scenario.fault_sequences, faults),
+    )
+
+
 def remove_replicas(scenario):
     """Use one replica, as with SQLite, and add the faults that its witnesses must handle."""
     generator = random.Random(f"single_replica/{scenario.seed}")
@@ -246,6 +266,7 @@ EXTENSIONS = {
     "model_settings": add_model_settings,
     "worker_changes": add_worker_changes,
     "stragglers": add_stragglers,
+    "event_time": add_event_time,
 }
 
 

@@ -33,6 +33,14 @@ def test_ignored_conflict_is_caught(monkeypatch, request_type):
     require_violation("concurrent_changes", "linearizability")
 
 
+def test_warm_start_of_a_window_has_a_partition_that_is_current_and_retired():
+    simulation = Simulation(Scenario(0, activities=("slide_window",), target_gap=0.03))
+    simulation.run_scenario()
+    plans = {model.plan.job_id: model.plan for model in simulation.history.rounds.models.values()}
+    counts = [len({*plan.partitions} & {*plan.retired_partitions}) for plan in plans.values()]
+    assert counts == [0, 1, 1, 1]
+
+
 def send_overtaken_submission():
     """A submission arrives after a later job of its model has ended."""
     simulation = Simulation(Scenario(0, activities=()))

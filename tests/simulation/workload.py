@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import itertools
 
+from msgspec.structs import replace
+
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions, Version
@@ -11,7 +13,13 @@ from dualgap.runtime.concurrency import gather_results
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
 from tests.simulation.client import CALL_TIMEOUT, RETRY_SECONDS
-from tests.simulation.datasets import SMALL_IDENTITIES, encode_partition
+from tests.simulation.datasets import (
+    HALF_LIFE_HOURS,
+    HOURS,
+    SMALL_IDENTITIES,
+    WINDOW_HOURS,
+    encode_partition,
+)
 
 MODELS = ("staging", "production")
 DATASETS = ("window", "scratch")
@@ -39,6 +47,7 @@ class Workload:
             "edit_models": self._edit_models,
             "delay_submission": self._delay_submission,
             "configure_models": self._configure_models,
+            "slide_window": self._slide_window,
         }
         await gather_results(activities[name]() for name in self._scenario.activities)
 
@@ -84,7 +93,7 @@ class Workload:
         """Wait for up to a few rounds."""
         await asyncio.sleep(100 * self._scenario.latency_seconds * self._random.random() ** 2)
 
-    async def _import_partitions(self, dataset, identities):
+    async def _import_partitions(self, dataset, identities, expiry=None):
         """Write and commit partitions. Each failure starts again with a new lease."""
         client, blobs = self._client, BlobClient(self._client.network)
         encoded = [encode_partition(identity) for identity in identities]
@@ -93,7 +102,9 @@ class Workload:
             lease_id = f"lease-{next(self._counter)}"
             lease = await client.send_request(api.OpenImport(lease_id))
             blobs.server_set, write_sequence = lease.server_set, lease.write_sequence
-            request = api.AddPartitions(dataset, FeatureSpecification(), partitions, write_sequence)
+            request = api.AddPartitions(
+                dataset, FeatureSpecification(), partitions, write_sequence, expiry=expiry
+            )
             try:
                 write_segment = self._random.choice([blobs.put_blob, blobs.relay_blob])
                 await gather_results(
@@ -151,6 +162,20 @@ class Workload:
             if self._random.random() < 0.5:
                 request = api.PromoteVersion("production", "staging", "certified")
                 await self._client.send_change(request)
+
+    async def _slide_window(self):
+        """Each warm start adds a partition, subtracts one, and both adds and subtracts another."""
+        identities, options = tuple(HOURS), self._create_options("hourly")
+        options = replace(
+            options, datasets=("hours",), half_life=f"{HALF_LIFE_HOURS}h", warm_start=True
+        )
+        for start in range(len(identities) - WINDOW_HOURS + 1):
+            window = identities[start : start + WINDOW_HOURS]
+            expiry = 3600 * HOURS[window[0]], {}
+            await self._import_partitions("hours", window[-1:] if start else window, expiry)
+            if start:
+                await self._client.send_change(api.DeleteDataset("hours", (identities[start - 1],)))
+            await self._run_job(replace(options, job_id=f"job-{next(self._counter)}"))
 
     async def _race_jobs(self):
         """Submit one job twice at the same time, and cancel it or another job."""
