@@ -5,7 +5,7 @@
 #
 # LOG_DIRECTORY has one complete TSV file per hour, with names that sort by time. The newest file
 # validates the model that the WINDOW before it, such as 24h, trains. Run this after each new file,
-# and repeat a run that has failed. After a rollback, pause the scheduler: every run releases a model.
+# and repeat a run that has failed. A repetition with the same rows releases nothing twice.
 set -euo pipefail
 
 # Runs on this machine wait for each other, so that an older model is never released last.
@@ -13,16 +13,30 @@ exec {lock_descriptor}>>"${TMPDIR:-/tmp}/dualgap-retrain-$UID.lock"
 flock "$lock_descriptor"
 
 files=("$1"/*.tsv)
+run_state=(python3 "$(dirname "$0")/run_state.py")
 
 # Only new and corrected files are parsed, and the oldest hour expires in the same commit.
 dualgap import "${files[@]:0:${#files[@]}-1}" --dataset hourly-window --overwrite \
   --time-column time --window "${2:-24h}" --label-column clicked --features 65536 \
   --feature-columns price,site,advertiser,country,device --numeric-columns price
 
-# The first run has no certified version to start from, and starts cold.
-dualgap train --dataset hourly-window --model hourly-staging --l2 10/n --half-life 12h --warm-start
+# The first run starts cold. A repeated run attaches to its job, unless the rows have changed.
+job_id=$("${run_state[@]}" job-id "hourly-$(basename "${files[-1]}" .tsv)" hourly-window)
+result=$(
+  dualgap train --dataset hourly-window --model hourly-staging --l2 10/n --half-life 12h \
+    --warm-start --job-id "$job_id" --json
+)
+# Unlike `certified`, a number names the same version when it is validated and when it is released.
+version=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])' <<<"$result")
 
-metrics=$(dualgap evaluate "${files[-1]}" --model hourly-staging --calibration-bins 10 --json)
+metrics=$(
+  dualgap evaluate "${files[-1]}" --model hourly-staging --version "$version" \
+    --calibration-bins 10 --json
+)
 python3 "$(dirname "$0")/release_gate.py" "${3:-0.6}" <<<"$metrics"
 
-dualgap promote --model hourly --from hourly-staging:certified
+# Releasing a job for the second time would undo a rollback.
+release=$("${run_state[@]}" release "$job_id" hourly)
+if [[ -z $release ]]; then
+  dualgap promote --model hourly --from "hourly-staging:$version"
+fi

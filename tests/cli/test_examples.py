@@ -134,7 +134,7 @@ def test_sliding_window_from_raw_logs_to_rollback(
             Path(part.name).stem for part in shared_client.get_dataset("hourly-window").partitions
         ]
         assert names == [f"hour-000{hour}" for hour in (1, 2, 3, 4)]
-        cold, warm, _ = (
+        cold, warm = (
             job for job in shared_client.list_jobs() if job.options.model == "hourly-staging"
         )
         assert warm.warm_start_version == cold.evaluated_version.version
@@ -144,6 +144,8 @@ def test_sliding_window_from_raw_logs_to_rollback(
         run_program("dualgap", "promote", "--model", "hourly", "--from", "hourly:1")
         wait_until(lambda: score_requests() == first | {"version": 3})
 
+    retrain_model(hour_count=0, min_auc=0.6)
+    assert shared_client.get_version("hourly").version == 3
     remove_last_row(logs / "hour-0003.tsv")
     retrain_model(hour_count=0, min_auc=0.6)
     assert shared_client.download_model("hourly").metadata.row_count == 4 * 5000 - 1
