@@ -74,6 +74,7 @@ The large jobs took 5 rounds cold and 3 warm in every variant.
 `retrain.sh` is four commands. An import with `--window` and without `--replace` gives the same dataset in any order, so only the release needs a lock, which is now one private file in `$TMPDIR`.
 No caller's lock on the log directory can conflict with it. The script no longer uses `run_state.py`, so a repeated run trains and releases again, also after a rollback;
 `test_sliding_window_from_raw_logs_to_rollback` no longer asserts the opposite. Runs in separate containers are no longer serialized. `pipeline.sh` keeps both properties.
+A [later trial](event-time-trial.md#retrainsh) restored the first.
 
 ## Open
 
