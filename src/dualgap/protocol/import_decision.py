@@ -22,7 +22,7 @@ from dualgap.schema.durations import format_interval
 MissingAction = Literal["keep", "delete"]
 MAX_PRINTED_NAME_COUNT = 10
 # A longer gap in the logs is less likely than a file from a machine with a wrong clock.
-MAX_GAP_SECONDS = 30 * 86_400
+MAX_GAP_SECONDS = 7 * 86_400
 
 
 @dataclass(frozen=True)

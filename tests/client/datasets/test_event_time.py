@@ -220,6 +220,17 @@ def test_few_future_rows_have_age_0_and_expire_nothing(
     )
 
 
+def test_file_with_a_wrong_day_does_not_delete_the_window(shared_client, unique_name, tmp_path):
+    def import_hours(*hours):
+        path = write_table(tmp_path / f"{hours[0]}.parquet", create_hours(hours))
+        return shared_client.import_files(unique_name, path, OPTIONS, window="168h")
+
+    import_hours(0, 1, 2)
+    with pytest.raises(ConflictError, match=r"only 300 rows from 2026-01-11.*none of the 900"):
+        import_hours(240)
+    assert not import_hours(72).deleted
+
+
 @pytest.mark.parametrize("on_workers", [False, True])
 @pytest.mark.parametrize("replace", [False, True])
 def test_expired_files_are_not_read_until_the_window_grows(

@@ -1,0 +1,1 @@
+# Independent trial of event time, the upgrade and files in parts
