@@ -24,6 +24,8 @@ from dualgap.training.messages import Phase, RunAttempt
 
 # If a worker has completed less of a pass, others evaluate its rows without waiting for it.
 SLOW_FRACTION = 0.5
+# An evaluation takes about half of a pass, so this part of the limit of a pass is twice its time.
+EVALUATION_LIMIT_FRACTION = 0.75
 OwnedBlocks = Mapping[str, tuple[int, ...]]
 
 
@@ -129,9 +131,9 @@ class AttemptRunner:
         # Workers first read the duals of blocks that have moved, so earlier times do not apply.
         has_moved = any(map(attempt.has_moved_blocks, attempt.groups))
         is_solve = request.phase == "pass" and request.parameters.kind == StepKind.SOLVE
-        # An evaluation does a part of the work of a pass.
         is_predicted = (is_solve or request.is_evaluation) and not has_moved
         limit = timing.predict_pass_limit() if is_predicted else math.inf
+        limit *= EVALUATION_LIMIT_FRACTION if request.is_evaluation else 1
         requests = {}
         for key, groups in attempt.groups.items():
             worker, parameters = pool.workers[key], request.parameters

@@ -176,7 +176,10 @@ class TaskRunner:
                 self._start_backup(task, ids)
         elif owner_id in attempt.reports and owner_id not in self._repeated_ids:
             self._repeated_ids.add(owner_id)
-            self._start_backup(attempt.tasks[owner_id], ())
+            task = attempt.tasks[owner_id]
+            if task_id == owner_id:  # Otherwise it must contain the results of its backup tasks.
+                task = task._replace(selected_ids=tuple(block_ids))
+            self._start_backup(task, ())
         else:
             return False
         logger.info("backup_tasks_started task=%s blocks=%d", task_id, len(block_ids))
