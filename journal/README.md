@@ -15,9 +15,10 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [exchange-formats.md](exchange-formats.md) | Shards, payloads, duals and certificates around the new row engine, with work packages | Decided, not yet built |
 | [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |
 | [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Replaced by row-pass.md |
-| [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | Current, except as row-pass.md and feature-space.md record |
+| [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | Current, except as row-pass.md, feature-space.md and worker-cache.md record |
 | [row-pass.md](row-pass.md) | The decoder, the pass and ranked copies as built, and their roofline | Current |
 | [feature-space.md](feature-space.md) | Numberings, records, scans, `audit` and `evaluate --dataset` as built, and their roofline | Current |
+| [worker-cache.md](worker-cache.md) | Cache files, admission, compact duals and streamed rows as built | Current |
 | [packed-blocks.md](packed-blocks.md) | The layouts, dictionaries and numberings that were measured for it | Record |
 | [negative-sampling.md](negative-sampling.md) | Calibration with negative sampling | Current |
 | [unreachable-gaps.md](unreachable-gaps.md) | Gaps that cannot be certified | Current |

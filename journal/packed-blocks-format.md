@@ -317,7 +317,9 @@ The proofs in `fixed_point.py` and `bounds.py` hold unchanged, under these rules
 - bfloat16, float32 square sums and lost updates affect only the steps, which are clipped to the duals' limits.
 - The row sums are float64, and `summation_error` allows any order.
 
-## 7. The worker's cache (*untried*, except for the map and the checksums)
+## 7. The worker's cache
+
+This is the plan. [worker-cache.md](worker-cache.md) has the files, the handling of SIGBUS and the windows as they were built.
 
 | File in the cache directory | Content |
 |---|---|

@@ -1,5 +1,6 @@
 """The memory, the cores and the cache directory that a node really has."""
 
+import argparse
 import os
 import shutil
 
@@ -7,6 +8,8 @@ import psutil
 import pytest
 
 from dualgap import Client, LocalCluster
+from dualgap.cli import role
+from dualgap.cluster import wiring
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.runtime.parallel import count_cores
 from tests.client.problems import create_problem
@@ -61,3 +64,26 @@ def test_worker_recreates_a_deleted_cache_directory(tmp_path):
         client.import_matrix("rows", *create_problem())
         assert client.train_model("model", "rows").certified
         wait_until(lambda: list(cache_directory.iterdir()), "a cached block")
+
+
+def parse_worker_settings(memory_limit):
+    parser = argparse.ArgumentParser(exit_on_error=False)
+    parser.set_defaults(command="worker")
+    role.add_arguments(parser)
+    options = ["--data-directory=data", "--metadata-endpoints=http://127.0.0.1:1"]
+    return role.create_node_settings(parser.parse_args([*options, "--memory-limit", memory_limit]))
+
+
+@pytest.mark.parametrize(
+    ("text", "byte_count"),
+    [("24GB", 24e9), ("1.5g", 1.5e9), ("2 GiB", 2**31), ("768Mi", 768 << 20), ("2000000000", 2e9)],
+)
+def test_memory_limit_of_a_worker_includes_its_process(text, byte_count):
+    data_byte_count = wiring._get_memory_byte_count(parse_worker_settings(text))
+    assert data_byte_count == byte_count - wiring.WORKER_PROCESS_BYTES
+
+
+@pytest.mark.parametrize("text", ["32", "0", "GB", "8 gigs"])
+def test_memory_limit_without_a_valid_unit_is_refused(text):
+    with pytest.raises(argparse.ArgumentError, match="such as 24GB"):
+        parse_worker_settings(text)
