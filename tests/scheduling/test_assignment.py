@@ -106,6 +106,13 @@ def test_job_starts_on_cached_blocks_before_a_new_worker_gets_any():
     assert list(load_targets(assignment, create_shares(10))) == ["worker-0009"]
 
 
+def test_job_keeps_the_last_owners_although_all_workers_have_all_blocks():
+    shares = create_shares(8)
+    before = create_assignment(TABLE, shares).owned_blocks
+    copies = [(worker_id, range(len(TABLE))) for worker_id in shares]
+    assert create_assignment(TABLE, shares, before.items(), copies).owned_blocks == before
+
+
 def test_moved_window_loads_only_new_blocks_and_those_of_an_emptied_worker():
     old_table, table = create_table([200] * 40), create_table([200] * 40, first_key=400)
     shares, history = create_shares(10), WorkerHistory()

@@ -55,6 +55,7 @@ class BlockAssignment:
         )
         self._copies = np.zeros((MAX_COPY_COUNT, len(table)), np.uint16)
         self._is_orphaned = np.zeros(len(table), bool)  # Whether its last move was for a loss.
+        self._is_retained = np.zeros(len(table), bool)  # Whether its last owner still has it.
         for worker_id, block_ids in last_owners:
             self._last_owners[np.asarray(block_ids, int)] = self._get_index(worker_id)
 
@@ -101,6 +102,7 @@ class BlockAssignment:
     def add_copies(self, worker_id: str, block_ids: ArrayLike) -> None:
         """Note that the worker has the blocks in memory or on its disk."""
         index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
+        self._is_retained[ids] |= self._last_owners[ids] == index
         ids = ids[(self._copies.take(ids, 1) != index).all(axis=0)]
         for row in reversed(range(MAX_COPY_COUNT)):
             self._copies[row, ids] = self._copies[row - 1].take(ids) if row else index
@@ -302,9 +304,8 @@ class BlockAssignment:
 
     def _find_retaining_workers(self, ids: Integers) -> Integers:
         """Return the worker that has kept each unowned block since an earlier job, if any."""
-        workers = self._last_owners[ids]
-        is_retained = (self._copies.take(ids, 1) == workers).any(axis=0) & ~self._is_orphaned[ids]
-        return np.asarray(workers * (is_retained & (self._owners[ids] == NO_WORKER)))
+        is_retained = self._is_retained[ids] & ~self._is_orphaned[ids]
+        return np.asarray(self._last_owners[ids] * (is_retained & (self._owners[ids] == NO_WORKER)))
 
     def _set_owners(self, block_ids: Integers, index: int) -> None:
         if index != NO_WORKER:
