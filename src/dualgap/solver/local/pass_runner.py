@@ -80,11 +80,11 @@ class PassRunner:
     ) -> None:
         self._threads, self._settings, self._rows = threads, settings, rows
         self._duals, self._records, self._generator = duals, records, generator
-        padding = 0, -len(model.slopes) % LANE_COUNT
+        count = len(model.slopes)
+        padded = np.zeros((count + 1, count + -count % LANE_COUNT))
+        padded[:count, :count], padded[count, :count] = model.transform.T, model.slopes
         self._model = model._replace(
-            transform=np.pad(model.transform.T, [(0, 0), padding]).copy(),
-            slopes=np.pad(model.slopes, padding),
-            gain=thread_count * model.gain,
+            transform=padded[:count], slopes=padded[count], gain=thread_count * model.gain
         )
         self._tiles = list_tiles(rows.table.first_rows)
         self._states = threads.map_items(self._create_state, [thread_count] * thread_count)

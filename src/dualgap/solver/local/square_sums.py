@@ -120,7 +120,8 @@ class SquareSums:
     @property
     def min_weight(self) -> float:
         """A record that has an entry has at least one term, whatever was rounded or lost."""
-        return float(np.nan_to_num(self._terms[MIN_WEIGHT], posinf=0.0))
+        weight = float(self._terms[MIN_WEIGHT])
+        return weight if weight < np.inf else 0.0
 
     def get_special_sums(self, locations: Locations, is_spread: Flags) -> RecordSums:
         """A pass adds the entries of a private feature that is not spread to its other records."""
