@@ -234,6 +234,7 @@ def test_slow_worker_has_its_small_share_in_the_next_job(experiment, has_new_lea
         assert 0 < experiment.list_counts()[0] < EQUAL_COUNT / 2
 
     experiment.simulation.run_scenario(run_jobs)
+    assert not experiment.evicted_ids
 
 
 def test_evicted_worker_takes_part_in_every_later_job(experiment):

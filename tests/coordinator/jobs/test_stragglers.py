@@ -154,3 +154,35 @@ def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):
 
     experiment.cluster.bus.rules.append(pause_server)
     experiment.simulation.run_scenario(run_job)
+
+
+def test_new_leader_knows_the_slow_worker(experiment):
+    async def run_jobs():
+        await experiment.run_job("first", gap=0.05)
+        (leader,) = experiment.cluster.list_leaders()
+        await asyncio.sleep(1.0)
+        leader.begin_outage(loses_power=False)
+        await wait_until(experiment.cluster.list_leaders)
+        leader.end_outage()
+        rounds = await experiment.run_job("second", gap=0.05)
+        assert rounds[0].included_workers == WORKER_COUNT - 1
+        assert rounds[0].elapsed_seconds < 0.5
+
+    experiment.cluster.bus.rules.append(
+        lambda source, target, name: 5.0 * ((target, name) == ("worker-0", "RunAttempt"))
+    )
+    experiment.simulation.run_scenario(run_jobs)
+
+
+def test_others_load_the_blocks_of_a_silent_worker_while_the_attempt_waits(experiment):
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=0.05)
+        assert rounds[0].included_workers == WORKER_COUNT - 1
+        assert rounds[1].phase_seconds["assign"] < 0.01
+
+    def delay_message(source, target, name):
+        is_silent = (target, name) == ("worker-0", "RunAttempt")
+        return 5.0 if is_silent else 0.3 * (name == "LoadBlocks")
+
+    experiment.cluster.bus.rules.append(delay_message)
+    experiment.simulation.run_scenario(run_job)
