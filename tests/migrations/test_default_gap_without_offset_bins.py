@@ -41,7 +41,7 @@ def test_default_gap_includes_offsets_without_offset_bins(
     client, name, (labels, offsets) = shared_client, unique_name, generate_labels_and_offsets()
     matrix = np.eye(10_000, 2)
     client.import_matrix(name, matrix, labels[::2], name="new", offsets=offsets[::2])
-    monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+    monkeypatch.setattr(importer, "join_summaries", merge_like_second_release)
     (partition,) = client.import_matrix(name, matrix, labels[1::2], offsets=offsets[1::2]).added
     assert not partition.summary.offset_bins
     job = client.submit_job(create_job_options(name, name, name, loss=loss))
@@ -67,7 +67,7 @@ def test_classes_and_partitions_outside_the_sample_use_the_offsets_of_the_others
 
 def test_sample_follows_the_weights_of_a_half_life(monkeypatch, unique_name, shared_client):
     client, name, (labels, offsets) = shared_client, unique_name, generate_labels_and_offsets()
-    monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+    monkeypatch.setattr(importer, "join_summaries", merge_like_second_release)
     monkeypatch.setattr(offset_sampling, "MAX_SAMPLE_SIZE", 0)
     monkeypatch.setattr(offset_sampling, "MIN_SAMPLE_BLOCK_COUNT", 2)
     for index in range(14):
@@ -91,7 +91,7 @@ def test_sample_follows_the_weights_of_a_half_life(monkeypatch, unique_name, sha
 def test_all_small_blocks_are_read_in_batches(monkeypatch, unique_name, shared_client, batch_size):
     """One row of each partition has all of its hinge loss, and every block is far below 2^10."""
     client, name, partition_count, row_count = shared_client, unique_name, 12, 4000
-    monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+    monkeypatch.setattr(importer, "join_summaries", merge_like_second_release)
     labels = np.arange(row_count) % 2.0
     for index in range(partition_count):
         offsets = 6 * labels - 3
@@ -125,7 +125,7 @@ def test_partitions_with_one_sampling_rate_share_their_bins(
     for name in f"{unique_name}-new", f"{unique_name}-old":
         for index in range(7):
             if index and name.endswith("old"):
-                monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+                monkeypatch.setattr(importer, "join_summaries", merge_like_second_release)
             path, matrix = tmp_path / f"day{index}.npz", sparse.eye_array(2000, 2, format="csr")
             matrix.data[:] = zlib.crc32(name.encode()) / 2**32  # Imports reuse equal partitions.
             np.savez(
@@ -149,7 +149,7 @@ def test_weight_scales_do_not_turn_class_labels_into_rates(
 ):
     """Two datasets differ only in the values of their two labels."""
     client, (labels, offsets), target_gaps = shared_client, generate_labels_and_offsets(), []
-    monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+    monkeypatch.setattr(importer, "join_summaries", merge_like_second_release)
     for negative_label, positive_label in (0.0, 1.0), (0.1, 0.9):
         name, matrix = f"{unique_name}-{len(target_gaps)}", sparse.eye_array(2000, 2, format="csr")
         matrix.data[:] = zlib.crc32(name.encode()) / 2**32  # Imports reuse equal partitions.

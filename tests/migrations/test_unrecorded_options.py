@@ -25,7 +25,7 @@ WEIGHTED = ReadOptions(weight_column="weight")
 @pytest.fixture
 def import_like_second_release(shared_client, unique_name, monkeypatch):
     class ReleasedRequest:
-        def __new__(cls, dataset, specification, partitions, write_sequence, identities):
+        def __new__(cls, dataset, specification, partitions, write_sequence, identities, expiry):
             fields = {"unterminated_length": None, "row_identity": None, "stated_feature_count": 0}
             partitions = tuple(structs.replace(part, **fields) for part in partitions)
             if specification.vector_column:  # The content digest did not cover it.

@@ -4,6 +4,7 @@ import pytest
 
 from dualgap.consensus.root_record import RootRecord
 from dualgap.consensus.root_register import RootRegister
+from dualgap.errors import ConflictError
 from tests.simulation.runner import Simulation
 from tests.simulation.scenario import generate_scenario, remove_replicas
 from tests.simulation.violations import Violation
@@ -15,6 +16,16 @@ async def skip_witness_records(register, record):
 
 
 STORE_WITNESS_RECORDS = RootRegister._store_witness_records
+
+
+def run_unless_server_detects_rollback(scenario):
+    """A server that exits on a lost commit ends the seed before the checkers can observe it."""
+    try:
+        Simulation(scenario).run_scenario()
+    except Violation as violation:
+        cause = violation.__cause__
+        if not (isinstance(cause, ConflictError) and "as its witnesses confirm" in str(cause)):
+            raise
 
 
 @pytest.mark.parametrize(
@@ -41,5 +52,5 @@ def test_broken_rule_is_caught(monkeypatch, fault_kind, owner, name, replacement
     with pytest.raises(Violation) as failure:
         for scenario in map(remove_replicas, map(generate_scenario, range(100))):
             if scenario.has_fault(fault_kind):
-                Simulation(scenario).run_scenario()
+                run_unless_server_detects_rollback(scenario)
     assert failure.value.check in expected_checks

@@ -48,11 +48,11 @@ async def test_slow_put_is_repeated_after_each_restart(monkeypatch, on_workers):
 
     monkeypatch.setattr(BlobClient, "send_put", send_put)
     blobs = BlobClient(None) if on_workers else create_client(monkeypatch)
-    assert await importer._retry_put(blobs, put_blob) == "digest"
+    assert await importer.retry_put(blobs, put_blob) == "digest"
 
     failure_delays, start_time = [0] * 1000, get_loop_time()
     with pytest.raises(UnavailableError, match="1 of 2"):
-        await importer._retry_put(blobs, put_blob)
+        await importer.retry_put(blobs, put_blob)
     expected_seconds = importer.PUT_RETRY_SECONDS if on_workers else 15
     assert get_loop_time() - start_time == pytest.approx(expected_seconds, abs=1)
 
@@ -86,7 +86,7 @@ async def test_put_that_keeps_failing_slowly_ends_at_its_retry_timeout(monkeypat
     blobs = BlobClient(None) if on_workers else create_client(monkeypatch)
     start_time = get_loop_time()
     with pytest.raises(UnavailableError, match="1 of 2"):
-        await importer._retry_put(blobs, lambda timeout: blobs.put_blob(b"content", 0, timeout))
+        await importer.retry_put(blobs, lambda timeout: blobs.put_blob(b"content", 0, timeout))
     expected_seconds = importer.PUT_RETRY_SECONDS if on_workers else 15
     assert get_loop_time() - start_time == pytest.approx(expected_seconds, abs=1)
 
