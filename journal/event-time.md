@@ -27,7 +27,7 @@ The plan asked for a power of two there, which is unnecessary because the statis
 **Expired files** are remembered by two 64-bit keys: name and fingerprint, which spares the read, and content digest, which spares the parsing of a touched or copied file. Each has the file's last interval, so that a longer window reads it again.
 
 **Wrong clocks.** The rule of 1% does not cover a whole file: one of 100 files of an hour with the wrong year would have deleted the dataset. The first guard refused a step of the newest interval by 30 days,
-except with `--replace`. That was wrong: with `--on-workers --replace`, partitions whose files are gone would have expired unnoticed, and a first import had no guard. It now looks for such a gap in the rows themselves, and refuses if most rows precede it.
+except with `--replace`. That was wrong: with `--on-workers --replace`, partitions whose files are gone would have expired unnoticed, and a first import had no guard. It now looks for such a gap in the rows themselves, and refuses if most rows precede it. A [later trial](event-time-trial.md) reduced the 30 days to 7.
 
 **Numbers.** The magnitude gives the unit. Numbers below 1e8 are invalid, because a column of hour indices would silently be one interval of 1970. `2026013103` is both an hour and a second of 2034, so it is an hour in a
 directory's name, and refused if all cells of a batch look like that. The first version converted to float64, which rounded the last nanoseconds of an hour into the next.
