@@ -50,5 +50,7 @@ The script of 0.3.0 kept working on an upgraded cluster. The new one is refused 
 - **Rows far in the future never expire, and neither does their partition.** With one such row in each file, a dataset grows without a bound. If they share a value, they accumulate in one interval:
   with one row of 2038-01-19 in each file of 2,000 rows and a window of 6 hours, 19 partitions were stored, and the twentieth import was refused. A half-life without `--window` has no guard, and would count from that interval.
   Dropping such rows with their partition would make the result depend on how rows are divided into files. The manual advises server times.
+  The accumulation was then limited: rows after a gap of 366 days must also be 1% of all unexpired rows. At one row in 2,000, a half-life without a window never counts from them, and with a window
+  the refusal comes after 20 windows instead of 20 hours. A gap of 7 days was rejected, because a long history would then not decay for days after a real pause.
 - A file that is up to 7 days ahead, and has 1% of the largest interval's rows, moves the window as real logs would.
 - A row such as `Total` with only numbers is also refused as the last row of a chunk or part, not only of the file.

@@ -2,11 +2,15 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from itertools import pairwise
 
 from dualgap.protocol.records import Partition
 
 # A later interval with fewer rows, relative to the largest one, may come from a wrong clock.
 MIN_NEWEST_ROW_FRACTION = 0.01
+# A sentinel such as 2038-01-19 collects rows from every hour. So the rows after such a gap need
+# that fraction of all rows.
+FAR_FUTURE_SECONDS = 366 * 86_400
 
 
 def count_interval_rows(partitions: Iterable[Partition], min_interval: int | None) -> Counter[int]:
@@ -28,7 +32,13 @@ def count_expired_rows(partition: Partition, min_interval: int | None) -> int:
 def list_populated_intervals(counts: Counter[int]) -> list[int]:
     """Return, ascending, the intervals that have more than a few rows."""
     min_count = MIN_NEWEST_ROW_FRACTION * max(counts.values(), default=0)
-    return sorted(start for start, count in counts.items() if count >= min_count)
+    intervals = sorted(start for start, count in counts.items() if count >= min_count)
+    for previous, start in pairwise(intervals):
+        if start - previous > FAR_FUTURE_SECONDS:
+            later_count = sum(count for interval, count in counts.items() if interval >= start)
+            if later_count < MIN_NEWEST_ROW_FRACTION * counts.total():
+                return intervals[: intervals.index(start)]
+    return intervals
 
 
 def find_newest_interval(counts: Counter[int]) -> int | None:

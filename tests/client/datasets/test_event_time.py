@@ -220,6 +220,18 @@ def test_few_future_rows_have_age_0_and_expire_nothing(
     )
 
 
+def test_sentinel_of_many_files_does_not_become_the_newest_interval(
+    shared_client, unique_name, tmp_path, train_model
+):
+    tables = [
+        pa.concat_tables([create_hour(hour), create_hour(10**5, 1, seed=hour)]) for hour in range(6)
+    ]
+    for hour, table in enumerate(tables):
+        path = write_table(tmp_path / f"{hour}.parquet", table)
+        shared_client.import_files(unique_name, path, OPTIONS, window="4h")
+    train_model(pa.concat_tables(tables), newest=5, window=4)
+
+
 def test_file_with_a_wrong_day_does_not_delete_the_window(shared_client, unique_name, tmp_path):
     def import_hours(*hours):
         path = write_table(tmp_path / f"{hours[0]}.parquet", create_hours(hours))
