@@ -133,7 +133,7 @@ defaults, a block's **dual key** is its block key. Otherwise it is the `xxh3_64`
 `msgspec.json.encode([label_column, conditions])`. A block then has duals only for its selected rows, whose count `DualChunk.row_counts` states.
 Rows are cached by block key, and duals by dual key and state. A warm start with another label or selection finds no equal key, and inherits only the weights.
 
-A **task** is some whole blocks on one worker in one attempt. `RunAttempt` is task 0, and the leader adds others during the attempt:
+**Tasks are built**, with the simpler rules of [tasks.md](tasks.md), and without `block_sums`. As first decided, a **task** is some whole blocks on one worker in one attempt. `RunAttempt` is task 0, and the leader adds others during the attempt:
 
     RunTask(job_id, attempt_id, task_index, blocks: tuple[Block, ...], groups: tuple[DualGroup, ...], time_limit_seconds: float)
 
