@@ -43,6 +43,7 @@ def parse_arguments() -> tuple[argparse.Namespace, Preset]:
     )
     parser.add_argument("--output", type=Path, help="a JSON file, rewritten after each stage")
     parser.add_argument("--train-options", default="--l2=10/n", help="default: %(default)s")
+    parser.add_argument("--worker-options", default="", help="of local workers")
     parser.add_argument("--timeout", type=float, default=1800, help="seconds for each phase")
     parser.add_argument("--listen", default="127.0.0.1:0", help="UDP address for the reports")
     parser.add_argument("--base-port", type=int, help="of local nodes (default: unused ports)")
@@ -89,7 +90,8 @@ def main() -> None:
             urls, supervisors = arguments.cluster.split(","), {}
             core_count = preset.workers * preset.threads
         else:
-            cluster = LocalCluster(preset, bin_directory, arguments.base_port)
+            worker_options = shlex.split(arguments.worker_options)
+            cluster = LocalCluster(preset, bin_directory, arguments.base_port, worker_options)
             report_address = "{}:{}".format(*report_socket.getsockname())
             stack.enter_context(cluster.run_nodes(arguments.directory.resolve(), report_address))
             urls, supervisors = cluster.urls, cluster.supervisors

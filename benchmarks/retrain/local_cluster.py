@@ -54,9 +54,12 @@ def compile_kernels(bin_directory: Path) -> None:
 class LocalCluster:
     """If the workers need only some of the cores, all other processes get the remaining ones."""
 
-    def __init__(self, preset: Preset, bin_directory: Path, base_port: int | None) -> None:
+    def __init__(
+        self, preset: Preset, bin_directory: Path, base_port: int | None, worker_options: list[str]
+    ) -> None:
         self.supervisors: dict[str, subprocess.Popen[bytes]] = {}
         self._preset, self._bin_directory = preset, bin_directory
+        self._worker_options = worker_options
         self._reservations = PortReservations()
         self._ports = iter(self._reservations.reserve_unused_port, None)
         if base_port:
@@ -127,6 +130,6 @@ class LocalCluster:
                 if role == "metadata":
                     command += [f"--peer-ports={peer_ports}", f"--ready-port={next(self._ports)}"]
                 if role == "worker":
-                    command.append(f"--threads={self._preset.threads}")
+                    command += [f"--threads={self._preset.threads}", *self._worker_options]
                     command.append(f"--import-directory={import_directories[index]}")
                 yield name, command
