@@ -29,10 +29,6 @@ class _RunningTask(NamedTuple):
     control: AttemptControl
     reply: asyncio.Task[Reply]
 
-    def cancel(self) -> None:
-        self.reply.cancel()
-        self.control.is_cancelled = True
-
 
 class WorkerTasks:
     """Runs each task at most once, so that all its staged slices belong to one update."""
@@ -41,6 +37,7 @@ class WorkerTasks:
         self._context = context
         self._attempt_id: AttemptId = (0, 0)
         self._tasks: dict[str, _RunningTask] = {}
+        self._cancelled_ids: set[str] = set()
 
     async def run_task(
         self,
@@ -49,8 +46,8 @@ class WorkerTasks:
     ) -> Reply:
         if request.attempt_id > self._attempt_id:
             self.cancel_tasks()
-            self._attempt_id, self._tasks = request.attempt_id, {}
-        if request.attempt_id == self._attempt_id:
+            self._attempt_id, self._cancelled_ids = request.attempt_id, set()
+        if request.attempt_id == self._attempt_id and request.task_id not in self._cancelled_ids:
             if request.task_id not in self._tasks:
                 control = AttemptControl(request, self._context.get_monotonic_time)
                 reply = start_shared_task(compute_reply(control))
@@ -62,13 +59,12 @@ class WorkerTasks:
 
     def cancel_tasks(self) -> None:
         """Also release their updates. Their ids remain in use until the next attempt."""
-        for task in self._tasks.values():
-            task.cancel()
-            task.control.updates = None
+        for task_id in list(self._tasks):
+            self._discard_task(task_id)
 
     async def cancel_task(self, request: CancelTask) -> None:
-        if request.attempt_id == self._attempt_id and request.task_id in self._tasks:
-            self._tasks[request.task_id].cancel()
+        if request.attempt_id == self._attempt_id:
+            self._discard_task(request.task_id)
 
     async def revise_attempt(self, request: ReviseAttempt) -> None:
         unlimited = replace(request, time_limit_seconds=math.inf)
@@ -81,3 +77,10 @@ class WorkerTasks:
             raise UnavailableError(f"the update of attempt {request.attempt_id} is gone")
         index, network = request.shard_index, self._context.network
         await push_update(network, task.control.request, updates, index, request.address)
+
+    def _discard_task(self, task_id: str) -> None:
+        """Keep only its id: the traceback of a cancelled task references its mapped rows."""
+        self._cancelled_ids.add(task_id)
+        if task := self._tasks.pop(task_id, None):
+            task.reply.cancel()
+            task.control.is_cancelled = True
