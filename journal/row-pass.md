@@ -13,6 +13,10 @@ on 20M Criteo-like rows with 27M features. Each series repeats that pass from on
 | As built | 495, 529, 527 | 785, 737 | 615, 590, 547 |
 | The evaluation in that series | 198, 225, 216 | 355, 355 | 266, 272, 247 |
 
+On 13.7M rows of logs, hashed into 2^30 features, the first four passes of a job took 562, 611, 572 and 590 with ranked copies, and 671, 560, 680 and 684 in 5937996.
+
+On a cluster with 10M Criteo-like rows, without copies, a first job was 4.4 times as fast on 8 cores as on 1, where the aim was 6. That is one run at a load average of 130.
+
 ## What differs from the design
 
 | Design | Built | Why |
@@ -53,7 +57,8 @@ These were measured together, in separate runs, and took the pass from about 840
 - A tier whose targets are its codes plus 1 skips their lookup: 3.8% to 1.4%.
 
 On workers of 25,000 rows, the first pass took twice the earlier time. Moving binary dense features out of a row took 16% of it in mispredicted branches, and is now a loop without branches.
-A kernel call costs 130 microseconds, so the smallest has 2,048 rows instead of 512.
+A kernel call costs 130 microseconds, so the smallest no longer has 512 rows. A worker's whole step with 500 or 5,000 rows
+still took 3.3 and 7.4 ms of CPU time, against 2.3 and 5.4 ms before the new engine.
 
 ## The roofline
 
@@ -75,6 +80,33 @@ A pass 1.4 times as fast as that of 5937996 would take about 360 there. **Even a
 | Omit negligible steps | 19% times the omitted fraction. The quantum already omits 10% of the steps in the first pass and 30% in the last |
 | Omit row sums that only steer | A part of 6% |
 | Keep the dense sums of the old duals | Half of 3% |
+
+## Rounds
+
+The design's shuffle of 32 tiles was fitted on real data, and was too small for generated rows, whose workers have blocks of few partitions. Wide records changed no count.
+
+| Rows that are shuffled together | 400 workers of 5,000 rows: by hour, by advertiser, with a counter | Warm start on 20 workers of 10,000 rows, mean of 12 seeds |
+|---|---|---|
+| Before the new engine | 12, 14, 13 | 4.9 |
+| 1,024 | 13, 16, 15 | |
+| 8,192 | 12, 14, 13 | 5.7, and 5.5 with calls of equal size |
+| All | | 4.8 |
+
+So a call has at least 8,192 rows, and one thread with up to 32,768 rows has a single call. Such a pass cannot end early, unless it starts after its time limit.
+
+The real datasets ran with 1,024 rows. Each cell has 4 and 64 workers, before and after, for the objectives of docs/convergence.md:
+
+| Dataset | Logistic, `l2*n` = 10 | `l2*n` = 1 | L1 | Lasso | Hinge |
+|---|---|---|---|---|---|
+| ag_news | 6, 8; 6, 8 | 8, 11; 8, 11 | 33, 68; 33, 69 | 19, 33; 20, 33 | 39, 46; 40, 46 |
+| book_crossing | 9, 14; 8, 14 | 10, 18; 9, 18 | 31, 37; 30, 38 | 19, 25; 18, 27 | 49, 65; 46, 52 |
+| criteo | 9, 14; 9, 14 | 14, 24; 13, 24 | 33, 73; 33, 71 | 23, 42; 23, 43 | 80, 146; 80, 146 |
+| frappe | 8, 10; 8, 10 | 9, 15; 9, 15 | 22, 36; 22, 39 | 13, 24; 13, 25 | 19, 85; 19, 67 |
+| goodbooks | 6, 8; 6, 8 | 11, 11; 9, 11 | 21, 31; 20, 30 | 15, 15; 15, 14 | 27, 31; 27, **35** |
+
+All 300 cases of `benchmarks.hard_inputs` certified, in at most 166 rounds.
+
+`test_hinge_loss_certifies_a_small_gap` allows 1,500 rounds, and takes 1,555. Other seeds of the order take 1,326 and 1,449. Before the new engine, six seeds took 831 to 1,836, and the test's own 1,261.
 
 ## Revisits
 

@@ -39,15 +39,18 @@ from dualgap.solver.local.windows import list_windows
 Clock = Callable[[], float]
 
 # The rows of a tile are correlated, and with few tiles the local model would follow one at a time.
-# A worker with fewer rows than the first therefore shuffles the rows of this many random tiles.
+# A worker with fewer rows than the first therefore shuffles the rows of up to this many tiles.
 # So does every revisit, which would otherwise repeat the order within each tile many times.
-_MIN_UNSHUFFLED_ROW_COUNT, _SHUFFLED_TILE_COUNT = 2**18, 256
+_MIN_UNSHUFFLED_ROW_COUNT, _SHUFFLED_TILE_COUNT = 2**18, 1024
 # A kernel call processes at least this many rows, unless the threads would then get too few
 # calls, and at most this many. Rows are shuffled only within a call.
 MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 8192, 65_536, 128
 # A worker whose rows lag its clock ends earlier, because it also sends its update more slowly.
 _LAG_FACTOR = 3.0
 _MAX_REVISIT_COUNT = 16
+# A single thread shuffles the rows of this many calls in one, if it has no others. A call that
+# starts after the time limit has at most this many tiles.
+_MAX_MERGED_CALL_COUNT, _LATE_TILE_COUNT = 4, 16
 
 
 class PassRows(NamedTuple):
@@ -133,8 +136,10 @@ class PassRunner:
         def list_calls() -> Iterator[Call]:
             tile_count = 0
             for part in parts:
+                if (elapsed := clock()) >= 1:
+                    part = Visits(part.tiles[:_LATE_TILE_COUNT], part.masks[:_LATE_TILE_COUNT])
                 tile_count += len(part.tiles)
-                fraction, before, elapsed = tile_count / len(visits.tiles), self.progress, clock()
+                fraction, before = tile_count / len(visits.tiles), self.progress
                 if is_first_visit:
                     elapsed += _LAG_FACTOR * max(0.0, elapsed - fraction)
                     self.progress = fraction
@@ -151,6 +156,8 @@ class PassRunner:
             return self._run_call(thread, call._replace(progress=progress), self._model)
 
         call_size = choose_call_size(row_count, thread_count) * len(visits.tiles) / row_count
+        if thread_count == 1 and row_count <= _MAX_MERGED_CALL_COUNT * MIN_CALL_ROWS:
+            call_size = len(visits.tiles)
         with closing(self._shuffle_visits(visits, max(1, int(call_size)))) as parts:
             return sum(self._threads.deal_items(visit_part, list_calls(), thread_count))
 
