@@ -106,7 +106,7 @@ The real datasets ran with 1,024 rows. Each cell has 4 and 64 workers, before an
 
 All 300 cases of `benchmarks.hard_inputs` certified, in at most 166 rounds.
 
-`test_hinge_loss_certifies_a_small_gap` allows 1,500 rounds, and takes 1,555. Other seeds of the order take 1,326 and 1,449. Before the new engine, six seeds took 831 to 1,836, and the test's own 1,261.
+`test_hinge_loss_certifies_a_small_gap` allows 1,500 rounds, and takes 1,555. Four other seeds of the order take 1,326 to 1,858. Before the new engine, six seeds took 831 to 1,836, and the test's own 1,261. The means are 1,560 and 1,270, which so few seeds do not distinguish.
 
 ## Revisits
 
