@@ -1,17 +1,23 @@
 """A real worker's mapped cache files: damage, restarts, deletion and rows beyond its memory."""
 
 import asyncio
+import contextlib
+import dataclasses
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import dualgap
-from dualgap.errors import MemoryFullError
+from dualgap.errors import InvalidInputError, MemoryFullError, UnavailableError
 from dualgap.node.context import NodeContext
+from dualgap.operations.block_groups import read_packed_blocks
 from dualgap.protocol.records import BlockReference
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.rows.packed.encoder import encode_block
+from dualgap.rows.packed.layout import HEADER_SIZE
+from dualgap.solver.local.block_table import PackedBlock
 from dualgap.storage import block_cache
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.cache_files import CacheDisk
@@ -100,6 +106,47 @@ async def create_store(directory, is_writable, memory_fraction):
     context = NodeContext("worker", "", "", "", None, None, None, memory_byte_count=byte_count)
     cache = block_cache.BlockCache(CacheDisk(directory), client, is_writable)
     return RowStore(context, client, cache), blocks
+
+
+@pytest.mark.parametrize("is_scan", [False, True])
+@use_virtual_time
+async def test_header_that_changes_after_its_verification_is_never_used(tmp_path, is_scan):
+    async def read_and_damage_ranges(*arguments):
+        contents = await get_ranges(*arguments)
+        if offsets:
+            (path,) = tmp_path.iterdir()
+            with path.open("r+b") as file:
+                file.seek(offsets[0] - len(contents[0]), 2)
+                file.write(bytes([contents[0][offsets.pop()] ^ 1]))
+        return contents
+
+    async def read_header():
+        if is_scan:
+            return (await read_packed_blocks(cache, [block], 1))[0].header
+        opened = open_blocks.OpenBlocks(cache, store.threads, None)
+        await opened.open_blocks([block], 0)
+        return opened.packed_blocks[block.key].header
+
+    store, (block, *_) = await create_store(tmp_path, True, 1000)
+    cache, offsets = store._block_cache, []
+    get_ranges, cache.get_ranges = cache.get_ranges, read_and_damage_ranges
+    expected = await read_header()
+    for offset in range(HEADER_SIZE):
+        offsets.append(offset)
+        with contextlib.suppress(UnavailableError):
+            assert await read_header() == expected
+        assert await read_header() == expected
+
+
+def test_intervals_are_not_read_with_a_changed_header():
+    rows = dataclasses.replace(generate_rows(31), times=3600 * (np.arange(31) % 2))
+    content = encode_block(rows, EMPTY_DICTIONARY)
+    assert len(PackedBlock(content, EMPTY_DICTIONARY).intervals[1]) == rows.row_count
+    for offset in range(HEADER_SIZE):
+        block = PackedBlock(mapped := bytearray(content), EMPTY_DICTIONARY)
+        mapped[offset] ^= 1
+        with pytest.raises((InvalidInputError, AssertionError)):
+            _ = block.intervals
 
 
 @pytest.fixture

@@ -48,6 +48,7 @@ from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.stored_blocks import verify_afterwards
 from dualgap.training.manifest import Block, Manifest, create_weight_index, select_block
 
 # Each batch of blocks moves the sums of all features, so it is about as large as those.
@@ -82,7 +83,8 @@ class AuditTasks:
 
         async def sum_batch(batch: list[Block]) -> float:
             stored = await read_stored_blocks(self._rows, batch)
-            rows = await run_blocking(decode_batch, batch, stored, model.metadata.class_labels)
+            async with verify_afterwards([block.reference.location for block in batch], stored):
+                rows = await run_blocking(decode_batch, batch, stored, model.metadata.class_labels)
             return await run_blocking(sum_losses, model, rows)
 
         batches = batch_blocks(blocks[request.split_index :: request.split_count])

@@ -16,6 +16,7 @@ from dualgap.storage.stored_blocks import (
     convert_blocks,
     create_local_dictionary,
     decode_stored_blocks,
+    verify_afterwards,
 )
 from dualgap.training.manifest import Block
 
@@ -37,14 +38,19 @@ async def read_packed_blocks(
     source: BlockSource, blocks: Sequence[Block], concurrency: int
 ) -> list[PackedBlock]:
     """Blocks of earlier formats are encoded with a dictionary of their own."""
-    batches = split_blocks(blocks, READ_BYTE_COUNT)
+
+    async def pack_batch(index: int) -> list[PackedBlock]:
+        part = parts[index]
+        async with verify_afterwards([item.reference.location for item in batches[index]], part):
+            if dictionary is not None:
+                part = await run_blocking(convert_blocks, part, dictionary)
+            return [PackedBlock(item.content, item.dictionary) for item in part if item.dictionary]
+
+    batches, dictionary = split_blocks(blocks, READ_BYTE_COUNT), None
     parts = await map_concurrently(partial(read_stored_blocks, source), batches, concurrency)
     if not all(block.dictionary for block in chain(*parts)):
         dictionary = await run_blocking(create_local_dictionary, [*chain(*parts)])
-        parts = await map_concurrently(
-            lambda part: run_blocking(convert_blocks, part, dictionary), parts, concurrency
-        )
-    return [PackedBlock(item.content, item.dictionary) for item in chain(*parts) if item.dictionary]
+    return [*chain(*await map_concurrently(pack_batch, range(len(parts)), concurrency))]
 
 
 def split_blocks(blocks: Sequence[Block], byte_count: int) -> list[list[Block]]:

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate, pairwise
 
-from dualgap.errors import UnavailableError
+from dualgap.errors import DualgapError, UnavailableError
 from dualgap.runtime.concurrency import run_disk_operation
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.blob_messages import FindBlobs
@@ -20,7 +20,7 @@ from dualgap.storage.cache_files import (
     write_cache_file,
 )
 from dualgap.storage.digests import Buffer, Digest
-from dualgap.storage.stored_blocks import BlockReader, StoredBlock
+from dualgap.storage.stored_blocks import BlockReader, StoredBlock, verify_maps
 
 logger = logging.getLogger(__name__)
 
@@ -65,7 +65,11 @@ class BlockCache:
         self, locations: Sequence[BlobRange], timeout: float, keys: Sequence[int] = ()
     ) -> list[StoredBlock]:
         contents = await self.get_ranges(locations, timeout, keys)
-        return await self._reader.attach_dictionaries(contents, timeout)
+        try:
+            return await self._reader.attach_dictionaries(contents, timeout)
+        except DualgapError:
+            await verify_maps(locations, contents)
+            raise
 
     async def get_ranges(
         self, ranges: Sequence[BlobRange], timeout: float, keys: Sequence[int] = ()

@@ -1,9 +1,11 @@
 """Reads blocks of any release with their dictionaries, and decodes or converts them."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from typing import NamedTuple
 
+from dualgap.errors import DualgapError, UnavailableError
 from dualgap.migrations.blocks.decoder import OLD_VERSIONS, decode_old_blocks
 from dualgap.rows.blocks import split_into_blocks
 from dualgap.rows.packed.dictionary import (
@@ -19,7 +21,8 @@ from dualgap.rows.packed.reader import decode_block
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.storage.blob_client import BlobClient, BlobRange
-from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.digests import Buffer, Digest, compute_digest
+from dualgap.storage.file_maps import find_map
 from dualgap.storage.range_stream import create_whole_range
 
 MAX_CACHED_DICTIONARY_COUNT = 64
@@ -70,6 +73,31 @@ class BlockReader:
             for digest in list(cache)[:-MAX_CACHED_DICTIONARY_COUNT]:
                 del cache[digest]
         return {digest: found[digest] for digest in digests}
+
+
+async def verify_maps(locations: Sequence[BlobRange], contents: Sequence[Buffer]) -> None:
+    """Raise UnavailableError if a mapped content has changed since it was read."""
+
+    def has_changed() -> bool:
+        return any(compute_digest(content) != location.digest for location, content in pairs)
+
+    pairs = [pair for pair in zip(locations, contents, strict=True) if find_map(pair[1])]
+    if len(pairs) > 0 and await run_blocking(has_changed):
+        raise UnavailableError("a cache file was damaged while its blocks were read")
+
+
+@asynccontextmanager
+async def verify_afterwards(
+    locations: Sequence[BlobRange], blocks: Sequence[StoredBlock]
+) -> AsyncIterator[None]:
+    """Guard the reading of headers and of earlier formats, which have no checksum as tiles do."""
+    contents = [block.content for block in blocks]
+    try:
+        yield
+    except DualgapError:
+        await verify_maps(locations, contents)
+        raise
+    await verify_maps(locations, contents)
 
 
 def read_dictionary_digest(content: Buffer) -> Digest:

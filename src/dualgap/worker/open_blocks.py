@@ -14,7 +14,12 @@ from dualgap.solver.local.block_table import PackedBlock
 from dualgap.solver.local.windows import MAPPED_WINDOW_COUNT, WINDOW_SOURCE_COUNT
 from dualgap.storage.block_cache import MAX_FILE_SIZE, BlockCache
 from dualgap.storage.file_maps import FileMap, find_map
-from dualgap.storage.stored_blocks import StoredBlock, convert_blocks, create_local_dictionary
+from dualgap.storage.stored_blocks import (
+    StoredBlock,
+    convert_blocks,
+    create_local_dictionary,
+    verify_afterwards,
+)
 from dualgap.training.manifest import Block
 from dualgap.training.memory import compute_resident_bytes
 
@@ -121,6 +126,18 @@ class OpenBlocks:
         keys = [block.key for block in blocks]
         locations = [block.reference.location for block in blocks]
         stored = await self._cache.read_blocks(locations, READ_TIMEOUT, keys)
+        async with verify_afterwards(locations, stored):
+            packed, sizes = await self._pack_blocks(keys, stored, is_first)
+        self._set_sources(packed.values())
+        self.blocks.update(zip(keys, blocks, strict=True))
+        self.packed_blocks |= packed
+        self.heap_sizes |= sizes
+        self.heap_byte_count += sum(sizes.values())
+
+    async def _pack_blocks(
+        self, keys: list[int], stored: list[StoredBlock], is_first: bool
+    ) -> tuple[dict[int, PackedBlock], dict[int, int]]:
+        """Also return the size of each that is on the heap."""
         if not all(item.dictionary for item in stored):
             stored = await run_blocking(self._convert_blocks, stored, is_first)
         contents = {key: item.content for key, item in zip(keys, stored, strict=True)}
@@ -134,11 +151,7 @@ class OpenBlocks:
         for key, item in zip(keys, stored, strict=True):
             assert item.dictionary
             packed[key] = PackedBlock(contents[key], item.dictionary)
-        self._set_sources(packed.values())
-        self.blocks.update(zip(keys, blocks, strict=True))
-        self.packed_blocks |= packed
-        self.heap_sizes |= sizes
-        self.heap_byte_count += sum(sizes.values())
+        return packed, sizes
 
     def _convert_blocks(self, blocks: list[StoredBlock], is_first: bool) -> list[StoredBlock]:
         """Few dictionaries make a fast pass, so only a much larger sample gives a new one."""

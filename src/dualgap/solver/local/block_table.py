@@ -11,7 +11,7 @@ from dualgap.errors import InternalError, InvalidInputError
 from dualgap.rows.decay import Decay
 from dualgap.rows.packed.dictionary import Dictionary, create_dictionary
 from dualgap.rows.packed.encoder import encode_block
-from dualgap.rows.packed.layout import FIRST_NUMBER_CODE, TILE_ROW_COUNT, read_header
+from dualgap.rows.packed.layout import FIRST_NUMBER_CODE, TILE_ROW_COUNT, read_header, require_valid
 from dualgap.rows.packed.reader import read_attribute
 from dualgap.rows.sparse_rows import Rows
 from dualgap.solver.kernels.arrays import Buffer, Bytes, Flags, Floats, Indices, Integers, Records
@@ -85,6 +85,7 @@ class PackedBlock:
     def intervals(self) -> tuple[list[int], NDArray[np.uint16]]:
         """The start of each interval of event time, and each row's index among them."""
         values, indices = read_attribute(self.content, 0)
+        require_valid(read_header(self.content) == self.header, "its header has changed")
         starts = [int.from_bytes(value, "little", signed=True) for value in values]
         return starts, indices.astype(np.uint16)
 
