@@ -40,7 +40,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | File | Subject | Status |
 |---|---|---|
 | [tasks.md](tasks.md) | The deadline of an attempt, and backup tasks for a late worker's rows | Current |
-| [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Current, in its second revision |
+| [shares.md](shares.md) | Shares, evictions, spare copies and which blocks move | Current |
+| [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Stripes are current; the rest is replaced by shares.md and tasks.md |
 | [job-queue.md](job-queue.md) | Priorities and penalty selection | Current |
 | [round-overhead.md](round-overhead.md) | The fixed cost of a round | Current |
 | [worker-loading.md](worker-loading.md) | Importing and loading with many threads | Current |

@@ -1,0 +1,97 @@
+# Shares, evictions and spare copies
+
+This replaces the rules of [scheduling.md](scheduling.md) for what happens between attempts. [tasks.md](tasks.md) covers what happens within one.
+
+## Problem
+
+With 8 workers and 16M rows, release 0.3.0 took 1.3 to 1.4 times as long with one worker 5x slower, 1.4 to 1.6 with one killed, 1.5 to 1.75 with two,
+and 1.9 to 2.9 if one was replaced every two rounds. Eviction needed two failed calls, so a dead worker's rows missed two passes. One bad attempt removed a
+share, and a worker without rows could not show that it had recovered. Probes, suspensions and the accounting of move costs all existed to limit that damage,
+and together they once left a live worker out of five jobs.
+
+## Design
+
+| Question | Decision | Replaces |
+|---|---|---|
+| Is it dead? | A failed call is followed by `GetIdentity`. If that is refused, the worker is evicted and its blocks load during the round | Two failed attempts |
+| Is it only delayed? | It keeps its blocks for a deadline. Without heartbeats the limit is also 10 s, because a deadline at the target size is about a minute | Half a deadline, or 4 s |
+| Is it slow? | Consecutive delays must add up to a deadline, and one counts for at most half. That is 2 attempts at 5x, 4 at 2x and 14 at 1.25x | Medians, standard errors, load times, and one missed attempt |
+| How many rows? | As many as it finishes in the median time, after its fixed work. At least 0.05 and three blocks, so each attempt measures it | No rows, and probes |
+| When do blocks move? | Whenever a worker is 15% and a block from its quota. The hysteresis is in the speed alone | Accumulated imbalance against 2 or 10 rounds |
+| Who is left out? | Only a worker that failed or was evicted twice, and never beyond the job | Suspensions after every eviction |
+| What does a worker have? | Its heartbeats list the keys, when they change and for each new leader | Nothing was known after a restart |
+| Spare copies | One per block, on up to 16 others, fetched while no job runs, or one batch a minute otherwise | |
+
+An RPC for the cached keys was built first and removed: a plan is made as soon as a worker is admitted, so it would have had to wait for the reply.
+
+Spare copies are not fetched during a job, because that costs an estimated third of a pass. The first job after an import therefore has none.
+In the assignment alone, 95% of one lost worker's blocks of 8 go to their spare copies, 80% for two, and 65% for 16 of 64 (the tests' lower bounds).
+
+## Which blocks move
+
+Duals are stored in chunks of 131,072 consecutive rows of one owner, and a block of this benchmark has about 330 rows. A receiver of a stripe thus reads every chunk.
+Consecutive ranges avoid that, but make the samples of the partitions unequal.
+
+| Tried | Result |
+|---|---|
+| Ranges for every small move | After 100 random changes of all shares, the error per partition was 2.5 blocks of 10, against under 2 with stripes and 3 for a random sample. It would also have given whole new partitions to single workers |
+| Ranges only if the giver loses most of its blocks | Under 2 again. A survivor reads the duals in 0.06 to 0.09 s |
+| Stripes for an added worker, which numbers its features in its first attempt | It read duals for 1.5 s, numbered for 1.2 s, and completed a quarter of its rows. That round took 3.3 s instead of 1.7 |
+| One range from each owner, loaded in one batch and numbered in the background (chosen) | The round took 2.1 s instead of 1.6. A replacement takes the lost worker's blocks instead, which restores the stripes |
+
+The two halves of the last row were not timed separately. Reading the duals in the background, and only the last link in the attempt, was not built: it needs a second
+round of waiting. A worker that already has rows cannot prepare in the background, so its share grows by at most 0.45 per attempt. That limit is calculated, not measured.
+
+## Results
+
+docs/performance.md has the table, from commit 79eaa70. Seconds (rounds) of its three runs:
+
+| Scenario | L2 | L1 | Warm |
+|---|---|---|---|
+| Undisturbed | 9.1, 9.7, 10.6 (5) | 9.5, 9.9, 10.4 (12) | 5.7, 4.4, 4.0 (3, 2, 2) |
+| One slow | 14.6, 20.5, 15.2 (7, 8, 7) | 12.0, 12.5, 13.7 (12, 12, 13) | 9.3, 16.3, 10.4 (4, 6, 4) |
+| One killed | 13.9, 11.1, 10.4 (5) | | 11.1, 7.1, 6.8 (3) |
+| Two killed | 11.9, 11.6, 11.0 (5) | 11.4, 12.9, 11.0 (12) | 8.0, 8.0, 7.6 (3) |
+| Replaced | 10.4, 11.2, 14.4 (5, 5, 6) | 13.3, 15.2, 12.4 (12) | 6.1, 7.9, 8.0 (3) |
+| Server killed; leader killed | 7.2, 8.7, 7.3; 8.3, 11.0, 9.0 (5) | | |
+| 0.3.0, undisturbed | 5.2, 5.5, 5.5 (5) | 7.0, 7.2, 6.5 (12, 12, 11) | |
+
+Three clusters shared 32 virtual cores, and for 0.3.0 two. The jobs with a killed server ran last, and were faster than the undisturbed ones, so the baseline is
+probably up to a third too long and the ratios are too favourable. The difference from 0.3.0 includes that and the new row engine. This design's own effect on an undisturbed job
+was not isolated. The leader's planning of a job on 160,000 retained blocks takes 0.22 s instead of 0.15; with 64-bit indices of the copies it took 0.48.
+
+On a loaded machine, with 4M rows and unpinned workers, 100 workers took 0.99 (one slow), 1.18 (30% killed), 1.29 (replaced) and 0.95 (SIGTERM) times as long,
+in two runs each, and with 8 rounds or fewer. 200 workers certified each of the first three in 8 rounds, in times that the noise dominated. Only lost workers were evicted.
+400 workers would have needed about 18 GB, and were not run.
+
+## Targets that were missed
+
+- **A worker that becomes slow with the job** costs 1.57 times, against 1.2. The statistics and the first pass are needed to tell it from a passing delay. It completes
+  a tenth of that pass, which costs one to three rounds, and then renumbers its remaining rows at a fifth of the speed. In later jobs it costs nothing measurable.
+  Moving its rows after the statistics would also move those of every briefly slow worker. Not tried: letting the workers that finished its statistics run its first pass.
+- **Warm jobs** have two or three rounds, so one more round and the move cost 1.6 to 2.4 times.
+
+## Mistakes
+
+- Each block remembers four holders. On disks that had seen many placements, the last owner was pushed out, and blocks moved at every job's start and after
+  every change of leader. That added 0.4 to 0.9 s to an undisturbed job of 6 s. No simulated disk was old enough to show it.
+- A worker that receives nothing still sends heartbeats for a second, so its blocks moved after 2.3 deadlines. The deadline now counts from the last heartbeat that follows a reply.
+- Waiting for three missed attempts took up to 1.7 deadlines for workers that reach only the leader. The deadline now counts from the first one's start.
+- Indices in the order of the first heartbeats made the stripes depend on that order. Workers are admitted in the order of their ids.
+
+## Tests
+
+`tests/coordinator/jobs/test_shares.py` and the simulator's extension `worker_changes` cover the mechanisms. These tests asserted withdrawn rules, and their scenarios moved there
+or to `tests/scheduling`:
+
+| Deleted | Scenario now in |
+|---|---|
+| `test_slow_worker_loses_its_share_for_later_jobs_too`, `test_new_leader_knows_the_slow_worker` | `test_slow_worker_has_its_small_share_in_the_next_job` |
+| `test_worker_that_misses_an_attempt_loses_its_share_until_a_probe`, `..._gets_a_probe_within_the_job` | `test_worker_that_misses_one_attempt_keeps_its_share`, `test_evicted_worker_takes_part_in_every_later_job` |
+| `test_worker_without_a_share_gets_probes_until_it_has_recovered` | `test_recovered_worker_regains_its_share_in_two_attempts` |
+| `test_share_falls_only_after_consecutive_slow_attempts` | `test_single_attempt_changes_no_share` |
+| `test_lent_blocks_return_without_a_load`, `test_lent_blocks_that_have_left_the_job_are_not_returned` | `test_divided_blocks_keep_their_owner`, `test_blocks_that_leave_the_job_during_their_load_get_no_owner` |
+| `test_loads_set_the_share_until_the_first_attempt`, `test_imbalance_counts_only_the_costs_beyond_the_tolerance` | Nowhere: loads set no share, and imbalance is not accumulated |
+
+`test_lasting_differences_in_speed_are_equalized` now allows 20 attempts instead of 9, because a small delay must add up to a deadline. `test_only_faster_workers_receive_the_surplus_of_a_slow_one`
+has smaller differences, to match the tolerance of 15%.
