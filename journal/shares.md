@@ -70,6 +70,8 @@ in two runs each, and with 8 rounds or fewer. 200 workers certified each of the 
   a tenth of that pass, which costs one to three rounds, and then renumbers its remaining rows at a fifth of the speed. In later jobs it costs nothing measurable.
   Moving its rows after the statistics would also move those of every briefly slow worker. Not tried: letting the workers that finished its statistics run its first pass.
 - **Warm jobs** have two or three rounds, so one more round and the move cost 1.6 to 2.4 times.
+- **Workers that go silent** keep their blocks for a deadline, so four passes omitted the rows of 2 paused workers of 8. That job took 7 rounds and 1.7 times as long (one run, on a loaded machine).
+  The undisturbed job before it took 7 rounds too, instead of the usual 5. Whether interrupted passes or the placement from old caches caused that was not examined.
 
 ## Mistakes
 
