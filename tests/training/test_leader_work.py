@@ -12,7 +12,7 @@ from dualgap.rows.summary import merge_summaries
 from dualgap.runtime.concurrency import SLICE_WORK
 from dualgap.scheduling.assignment import BlockAssignment
 from dualgap.storage.blob_client import BlobRange
-from dualgap.training.manifest import Plan, replace_groups, select_groups
+from dualgap.training.manifest import GroupIndex, Plan, replace_groups
 from tests.protocol.builders import create_group
 from tests.scheduling import model
 
@@ -44,7 +44,8 @@ def commit_groups(block_count):
     """Select and replace the groups of a round without moves, in a single step."""
     assignment = distribute_blocks(block_count, WORKER_IDS)
     groups = [create_group(*item) for item in assignment.items()]
-    replace_groups(groups, [group for (group,) in select_groups(groups, assignment).values()])
+    selections = map(GroupIndex(groups).select_groups, assignment.values())
+    replace_groups(groups, [group for (group,) in selections])
     yield 0
 
 

@@ -9,10 +9,10 @@ from dualgap.storage.blob_client import BlobRange
 from dualgap.training.block_table import create_block_table, join_block_tables
 from dualgap.training.manifest import (
     Block,
+    GroupIndex,
     Weighting,
     enumerate_blocks,
     replace_groups,
-    select_groups,
 )
 from tests.protocol.builders import create_group
 
@@ -63,8 +63,8 @@ def test_warm_start_keeps_duals_of_remaining_blocks(identities, expected):
     [([0, 2], {"x": [0, 2]}), ([3], {"y": [3]}), ([0, 1, 2], {"x": [0, 2], "y": [1]}), ([], {})],
 )
 def test_worker_gets_committed_state_of_its_blocks(block_ids, expected):
-    selection = select_groups(create_groups(COMMITTED), {"a": block_ids})
-    assert describe_groups(selection["a"]) == expected
+    selection = GroupIndex(create_groups(COMMITTED)).select_groups(block_ids)
+    assert describe_groups(selection) == expected
 
 
 @pytest.mark.parametrize(

@@ -64,7 +64,7 @@ def load_source_factory(file_format: FileFormat | None) -> Callable[[ReadRequest
 
             return DelimitedSource
         case "parquet":
-            from dualgap.formats.parquet import open_parquet_source
+            from dualgap.formats.sparse_parquet import open_parquet_source
 
             return open_parquet_source
 

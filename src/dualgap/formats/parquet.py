@@ -1,7 +1,6 @@
-"""Parquet files: sparse rows in list columns or a Spark ML vector, or columns to hash."""
+"""Reads the row groups of a Parquet file, and its columns as a table to hash."""
 
 import contextlib
-import dataclasses
 import functools
 import itertools
 import os
@@ -10,102 +9,53 @@ from abc import abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal
 
-import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from dualgap.errors import InvalidInputError, InvalidRowError
+from dualgap.errors import InvalidInputError
 from dualgap.files.locations import RemotePath
 from dualgap.formats.parquet_file import RetryingParquetFile
 from dualgap.formats.source import (
-    HASHING_OPTIONS,
     TEXT_TABLE_OPTIONS,
     Batch,
     Chunk,
     Chunks,
-    IndexedSource,
     ReadRequest,
     Source,
 )
 from dualgap.formats.tables.arrow_types import (
-    LIST_TYPES,
     create_empty_array,
     flatten_structs,
-    get_list_lengths,
     list_scalars,
     normalize_name,
     refuse_pandas_extension,
 )
 from dualgap.formats.tables.category_bytes import get_scalar_type
-from dualgap.formats.tables.cells import combine_chunks, convert_numbers, convert_required_numbers
-from dualgap.formats.tables.columns import (
-    TableSchema,
-    list_used_columns,
-    resolve_event_time,
-    resolve_offset_column,
-    validate_column_count,
-)
+from dualgap.formats.tables.cells import combine_chunks, convert_numbers
+from dualgap.formats.tables.columns import list_used_columns, validate_column_count
 from dualgap.formats.tables.kinds import ColumnKind
-from dualgap.formats.tables.table_source import TableSource, encode_groups
-from dualgap.formats.tables.times import convert_times
-from dualgap.rows.normalization import find_row
+from dualgap.formats.tables.table_schema import TableSchema
+from dualgap.formats.tables.table_source import TableSource
 from dualgap.schema.column_types import nest_type
-from dualgap.schema.limits import MAX_FEATURE_COUNT
 from dualgap.schema.specification import (
-    DEFAULT_LABEL_COLUMN,
-    DEFAULT_VECTOR_COLUMN,
     FIRST_TYPED_VERSION,
-    FeatureSpecification,
-    TargetColumns,
 )
 
-INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
-VECTOR_FIELDS = ["type", "size", "indices", "values"]
-COLUMN_COUNT_KEY = b"column_count"
 BATCH_VALUE_COUNT = 2**22
 MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
 READ_BUFFER_BYTE_COUNT = 2**20
 SIGNATURE = b"PAR1"
 # A file ends with its footer's Thrift stop byte, the footer's 4-byte length and SIGNATURE.
 TRAILER_BYTE_COUNT = 9
-# Each choice of label and weight columns costs one more hash of the file.
-MAX_ALTERNATIVE_COUNT = 64
 MIN_ENCODED_ROW_COUNT, MAX_ENCODED_CELL_BYTES = 2**17, 4
 SAMPLE_ROW_COUNT = 1000
 # The reader of each part parses the whole footer, and may scan columns of floats for their roles.
 MIN_PART_ROW_COUNT, MAX_PART_COUNT = 2**19, 64
 
 
-def open_parquet_source(request: ReadRequest) -> Source:
-    with _open_file(request) as file:
-        metadata, schema = file.metadata, file.schema_arrow
-    types = dict(zip(map(normalize_name, schema.names), schema.types, strict=True))
-    ignored = set(map(normalize_name, request.options.ignore_columns))
-    if any(map(_is_vector, types.values())):
-        columns = TableSchema(list(map(normalize_name, schema.names)), (), True)
-        for reference in request.options.ignore_columns:
-            with contextlib.suppress(InvalidInputError):  # An absent column selects no vector.
-                ignored |= columns.find_columns([reference], "--ignore-columns")
-    vectors = [name for name in types if _is_vector(types[name]) and name not in ignored]
-    if (stored := request.known_specification.vector_column) and stored in vectors:
-        return SparseParquetSource(request, metadata, schema, stored)
-    if _is_list(types.get(INDEX_COLUMN)):
-        return SparseParquetSource(request, metadata, schema, None)
-    if not vectors or request.known_specification.hashing:
-        return TableParquetSource(request, metadata, schema)
-    if len(vectors) > 1 and DEFAULT_VECTOR_COLUMN not in vectors:
-        raise InvalidInputError(
-            f"none of the vector columns {vectors} is named {DEFAULT_VECTOR_COLUMN!r}; list all "
-            "but one in --ignore-columns"
-        )
-    vector_column = DEFAULT_VECTOR_COLUMN if DEFAULT_VECTOR_COLUMN in vectors else vectors[0]
-    return SparseParquetSource(request, metadata, schema, vector_column)
-
-
 @contextlib.contextmanager
-def _open_file(
+def open_file(
     request: ReadRequest,
     metadata: Any = None,
     buffer_size: int = 0,
@@ -176,7 +126,7 @@ class ParquetSource(Source):
             group = groups[indices[0]]
             batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // value_count
             row_count = 0
-            with _open_file(
+            with open_file(
                 self.request, metadata, READ_BUFFER_BYTE_COUNT, self._encoded_names
             ) as file:
                 for batch in file.iter_batches(batch_size, indices, names):
@@ -198,7 +148,7 @@ class ParquetSource(Source):
         if indices := [index for index, group in enumerate(groups) if group.num_rows][-1:]:
             with (
                 contextlib.suppress(OSError, pa.ArrowException),
-                _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file,
+                open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file,
             ):
                 # This raises for corrupt metadata, for which column() would abort the process.
                 if next(file.iter_batches(1, indices, file.schema_arrow.names[-1:], False), None):
@@ -218,12 +168,12 @@ class ParquetSource(Source):
                         )
 
     def _scan_column(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
-        with _open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
+        with open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
             for batch in file.iter_batches(batch_size, None, [self._fields[name].name], False):
                 yield batch[0]
 
     def _read_groups(self, indices: list[int], names: list[str]) -> Any:
-        with _open_file(self.request, self._metadata, 0, self._encoded_names) as file:
+        with open_file(self.request, self._metadata, 0, self._encoded_names) as file:
             table = file.read_row_groups(indices, names, use_threads=False)
         groups = map(self._metadata.row_group, indices)
         _require_row_count(table.num_rows, sum(group.num_rows for group in groups))
@@ -298,7 +248,7 @@ class TableParquetSource(TableSource, ParquetSource):
         names = [field.name for field in fields if field.type in (pa.string(), pa.large_string())]
         if not names or metadata.num_rows < MIN_ENCODED_ROW_COUNT:
             return []
-        with _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
+        with open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
             # This raises for corrupt metadata, for which column() would abort the process.
             if not next(file.iter_batches(1, [0], names, False), None):
                 return []
@@ -392,177 +342,6 @@ def _has_decimal_fraction(cells: Any) -> bool:
     return any(cell != int(cell) for cell in cells.unique().drop_null().to_pylist())
 
 
-class SparseParquetSource(ParquetSource, IndexedSource):
-    """Reads vector_column, or else `indices` and `values`, without which every value is 1."""
-
-    def __init__(
-        self, request: ReadRequest, metadata: Any, arrow_schema: Any, vector_column: str | None
-    ) -> None:
-        super().__init__(request, metadata, arrow_schema)
-        self._vector_column = vector_column
-        column_count = int((arrow_schema.metadata or {}).get(COLUMN_COUNT_KEY, 0))
-        if vector_column is None:
-            description = f"Parquet files with a list column {INDEX_COLUMN}"
-            request.refuse_options((*HASHING_OPTIONS, "ignore_columns"), description)
-            if not pa.types.is_integer(self._fields[INDEX_COLUMN].type.value_type):
-                raise InvalidInputError(f"column {INDEX_COLUMN!r} is not a list of integers")
-            if VALUE_COLUMN in self._fields and not _is_list(self._fields[VALUE_COLUMN].type):
-                raise InvalidInputError(f"column {VALUE_COLUMN!r} is not a list of numbers")
-        else:
-            description = f"Parquet files with a vector column {vector_column}"
-            request.refuse_options((*HASHING_OPTIONS, "index_base"), description)
-            if metadata.num_rows:
-                column_count = self._read_vector_size(vector_column)
-            self.specification = FeatureSpecification(vector_column=vector_column)
-        self.feature_count = min(
-            max(0, column_count - self.specification.index_base), MAX_FEATURE_COUNT
-        )
-
-        schema = TableSchema(self._names, (), True)
-        offset_column = resolve_offset_column(schema, request)
-        partitioned = schema.add_partition_columns(request)
-        event_time = resolve_event_time(partitioned, request)
-        time_columns = event_time.columns if event_time else ()
-        self._time_directories = {
-            name: text for name, text in partitioned.constants.items() if name in time_columns
-        }
-        references = {"--group-by": request.group_column}
-        if request.needs_labels:
-            defaults, options = self._get_default_targets(), request.options
-            references["--label-column"] = options.label_column or defaults.label_column
-            references["--weight-column"] = (
-                defaults.weight_column if options.weight_column is None else options.weight_column
-            )
-        names = {key: schema.find_column(name, key) for key, name in references.items() if name}
-        self._group_column = names.get("--group-by")
-        label_column, weight_column = names.get("--label-column"), names.get("--weight-column")
-        self._number_columns = label_column, weight_column, offset_column
-        targets = TargetColumns(label_column, weight_column) if label_column else msgspec.UNSET
-        self.specification = msgspec.structs.replace(
-            self.specification,
-            offset_column=offset_column,
-            target_columns=targets,
-            event_time=event_time,
-        )
-        self.row_parameters = self._time_directories | {
-            key: name for key, name in names.items() if name != DEFAULT_LABEL_COLUMN
-        }
-        if vector_column and sum(map(_is_vector, arrow_schema.types)) > 1:
-            self.row_parameters["vector_column"] = vector_column
-        self.alternative_parameters = self._list_alternative_parameters()
-        entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
-        used = *entry_columns, *self._number_columns, self._group_column, *time_columns
-        self._used_names = [name for name in self._names if name in used]
-
-    def find_label_ranges(self) -> dict[str, tuple[float, float]]:
-        options, ranges = self.request.options, {}
-        stored = options.dataset_specification
-        if not stored or stored.target_columns or options.label_column:
-            return {}
-        for name, field in self._fields.items():
-            if name not in self._used_names and not pa.types.is_nested(field.type):
-                with contextlib.suppress(InvalidInputError):  # The column has no numbers.
-                    batches = (convert_numbers(cells, name) for cells in self._scan_column(name))
-                    present = filter(len, (batch[~np.isnan(batch)] for batch in batches))
-                    if extrema := [(batch.min(), batch.max()) for batch in present]:
-                        ranges[name] = float(np.min(extrema)), float(np.max(extrema))
-        return ranges
-
-    def find_vector_sizes(self) -> dict[str, int]:
-        options = self.request.options
-        stored = options.dataset_specification
-        if not (stored and self._vector_column) or stored.vector_column or options.ignore_columns:
-            return {}
-        return {
-            name: self._read_vector_size(name)
-            for name, field in self._fields.items()
-            if _is_vector(field.type) and name != self._vector_column
-        }
-
-    def _read_vector_size(self, name: str) -> int:
-        for cells in self._scan_column(name, 1):
-            vector = cells[0].as_py()
-            return (vector["size"] or len(vector["values"] or ())) if vector else 0
-        return 0
-
-    def _list_alternative_parameters(self) -> list[dict[str, str]]:
-        """List the choices that the dataset does not exclude, the most similar ones first."""
-        stored = self.request.options.dataset_specification
-        if not stored or (
-            stored.target_columns and (stored.vector_column or not self._vector_column)
-        ):
-            return []
-        label, weight, offset = self._number_columns
-        names = [
-            name
-            for name, field in self._fields.items()
-            if _is_numeric(field.type) and name != offset and not stored.target_columns
-        ]
-        pairs = dict.fromkeys([(label, weight), *itertools.permutations([None, *names], 2)])
-        choices = sorted(
-            (pair for pair in pairs if pair[0]),
-            key=lambda pair: (pair[0] != label) + (pair[1] != weight),
-        )
-        return [
-            {
-                option: name
-                for option, name in zip(("--label-column", "--weight-column"), pair, strict=True)
-                if name and name != DEFAULT_LABEL_COLUMN
-            }
-            for pair in choices[:MAX_ALTERNATIVE_COUNT]
-        ]
-
-    def _get_default_targets(self) -> TargetColumns:
-        """Return the stored columns that the file has. An import refuses an unintended change."""
-        stored = self.request.known_specification.target_columns
-        if not stored:
-            return TargetColumns(DEFAULT_LABEL_COLUMN, None)
-        labels = (
-            name for name in (stored.label_column, DEFAULT_LABEL_COLUMN) if name in self._fields
-        )
-        return TargetColumns(
-            next(labels, stored.label_column),
-            stored.weight_column if stored.weight_column in self._fields else None,
-        )
-
-    def convert_columns(self, columns: Mapping[str, Any]) -> Batch:
-        if self._vector_column is None:
-            index_lists, value_lists = columns[INDEX_COLUMN], columns.get(VALUE_COLUMN)
-        else:
-            index_lists, value_lists = _split_vectors(columns[self._vector_column])
-        lengths = get_list_lengths(index_lists)
-        offsets = np.append(0, np.cumsum(lengths))
-        indices = index_lists.flatten()
-        if indices.null_count:
-            entry = pc.index(indices.is_null(), True).as_py()
-            raise InvalidRowError("a feature index is null", find_row(offsets, entry))
-        if value_lists is not None:
-            is_different = get_list_lengths(value_lists) != lengths
-            if is_different.any():
-                raise InvalidRowError(
-                    f"{INDEX_COLUMN} and {VALUE_COLUMN} differ in length",
-                    int(is_different.argmax()),
-                )
-            values = _convert_values(value_lists.flatten(), offsets)
-        else:
-            values = np.ones(len(indices), np.float32)
-        labels, weights, base_margins = (
-            convert_required_numbers(columns[name], name) if name else None
-            for name in self._number_columns
-        )
-        batch = self.create_batch(
-            offsets, indices.to_numpy(), values, labels, weights, base_margins
-        )
-        rows, directories = batch.rows, self._time_directories
-        if event_time := self.specification.event_time:
-            constants = {name: pa.repeat(text, len(lengths)) for name, text in directories.items()}
-            times = convert_times({**columns, **constants}, event_time, directories, weights)
-            rows = dataclasses.replace(rows, times=times)
-        return dataclasses.replace(
-            batch, rows=rows, groups=encode_groups(columns, self._group_column, weights)
-        )
-
-
 def _merge_row_groups(groups: list[Any], part: range) -> Iterator[tuple[list[int], int]]:
     """Yield consecutive indices and their value count. Small tasks would contend for the GIL."""
     indices, total_count = list[int](), 0
@@ -578,45 +357,12 @@ def _merge_row_groups(groups: list[Any], part: range) -> Iterator[tuple[list[int
         yield indices, total_count
 
 
-def _split_vectors(vectors: Any) -> tuple[Any, Any]:
-    """Return lists of indices and of values. A dense vector has type 1 and stores no indices."""
-    if vectors.null_count:
-        raise InvalidRowError("the vector is null", pc.index(vectors.is_null(), True).as_py())
-    kinds, _, indices, values = vectors.flatten()
-    is_dense = pc.equal(kinds, 1)
-    if is_dense.true_count:
-        lengths = get_list_lengths(values)
-        offsets = np.append(0, np.cumsum(lengths))
-        positions = np.arange(offsets[-1]) - offsets[:-1].repeat(lengths)
-        dense_indices = pa.LargeListArray.from_arrays(offsets, positions)
-        indices = pc.if_else(is_dense, dense_indices, indices.cast(dense_indices.type))
-    return indices, values
-
-
-def _convert_values(cells: Any, offsets: Any) -> Any:
-    if pa.types.is_float32(cells.type):
-        return cells.to_numpy(zero_copy_only=False)
-    try:
-        return convert_numbers(cells, VALUE_COLUMN)
-    except InvalidRowError as error:  # Its row_index counts entries.
-        raise InvalidRowError(str(error), find_row(offsets, error.row_index)) from None
-
-
 def _require_row_count(actual: int, expected: int) -> None:
     """pyarrow returns fewer rows without an error for some kinds of corruption."""
     if actual != expected:
         raise InvalidInputError(f"the file is corrupt: found {actual} rows, expected {expected}")
 
 
-def _is_numeric(column_type: Any) -> bool:
+def is_numeric(column_type: Any) -> bool:
     predicates = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean
     return any(has_type(column_type) for has_type in predicates)
-
-
-def _is_list(column_type: Any) -> bool:
-    return isinstance(column_type, LIST_TYPES)
-
-
-def _is_vector(column_type: Any) -> bool:
-    is_struct = pa.types.is_struct(column_type)
-    return bool(is_struct and [field.name for field in column_type] == VECTOR_FIELDS)

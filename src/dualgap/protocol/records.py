@@ -71,8 +71,8 @@ class Partition(msgspec.Struct, frozen=True):
     all rows, and empty for a matrix. has_alphabetical_order means that release 0.1.0, which did not
     sort files naturally, gave the partition its position.
 
-    dictionary is that of the block list. extra_label_names and attribute_names ascend, as in the
-    blocks. interval_row_counts has each interval's start and row count, if the rows have times.
+    dictionary is that of the block list. interval_row_counts has each interval's start and row
+    count, if the rows have times.
     """
 
     identity: str
@@ -89,8 +89,6 @@ class Partition(msgspec.Struct, frozen=True):
     paths: tuple[FilePath, ...] = ()
     has_alphabetical_order: bool = False
     dictionary: Digest = ""
-    extra_label_names: tuple[str, ...] = ()
-    attribute_names: tuple[str, ...] = ()
     interval_row_counts: tuple[tuple[int, int], ...] = ()
 
     @property

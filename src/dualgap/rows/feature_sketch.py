@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.rows.views import view_read_only
 from dualgap.runtime.kernels import compile_lazy_kernel
 
 REGISTER_COUNT = 1024
@@ -23,9 +24,7 @@ def sketch_features(*index_arrays: NDArray[np.int32]) -> bytes:
     """The result depends only on the set of the indices."""
     minima = np.full(REGISTER_COUNT, _MAX_HASH)
     for indices in index_arrays:
-        view = indices.view()
-        view.flags.writeable = False  # Numba would compile a second kernel for a writable array.
-        _update_minima(view, minima)
+        _update_minima(view_read_only(indices), minima)
     # A register is 1 plus the number of leading zeros of its smallest hash, or 0 without a hash.
     bit_lengths = np.frexp(minima >> np.uint64(11))[1]
     return _encode_registers(np.where(minima == _MAX_HASH, 0, 54 - bit_lengths).astype(np.uint8))

@@ -8,6 +8,7 @@ from numpy.typing import DTypeLike, NDArray
 from dualgap.errors import InvalidRowError
 from dualgap.rows.labels import validate_labels
 from dualgap.rows.sparse_rows import Rows, select_rows
+from dualgap.rows.views import view_read_only
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 from dualgap.schema.limits import MAX_FEATURE_COUNT, MAX_MAGNITUDE, MAX_ROW_NONZERO_COUNT
 
@@ -93,12 +94,8 @@ def find_out_of_range(numbers: NDArray[Any], minimum: float, maximum: float) -> 
 
 
 def _view_as(array: NDArray[Any], dtype: DTypeLike) -> NDArray[Any]:
-    """Convert only if necessary. The result is read-only, as Arrow's arrays are, because Numba
-    would compile each kernel again for a writable one.
-    """
-    view = np.require(array, dtype, ["C", "A"]).view()
-    view.flags.writeable = False
-    return view
+    """Convert only if necessary. The result is read-only, as Arrow's arrays are."""
+    return view_read_only(np.require(array, dtype, ["C", "A"]))
 
 
 def _validate_range(name: str, numbers: NDArray[Any], minimum: float, maximum: float) -> None:

@@ -88,7 +88,7 @@ class BlockAssignment:
         is_selected = self._find_unowned() if of_unowned_blocks else self._targets != self._owners
         return self._list_workers(self._targets[is_selected])
 
-    def list_givers(self) -> list[str]:
+    def list_handover_owners(self) -> list[str]:
         """Return the workers that own blocks which others have yet to load."""
         return self._list_workers(self._owners[self._targets != self._owners])
 

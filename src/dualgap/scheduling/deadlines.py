@@ -11,7 +11,7 @@ from dualgap.solver.parameters import StepKind
 from dualgap.training.attempt import Attempt
 
 # In multiples of the median time. An interrupted scan or repair must be repeated, so only a worker
-# that would exceed the first is interrupted. Backup tasks race any that exceeds the second.
+# that would exceed the first is interrupted. Any that exceeds the second gets backup tasks.
 SCAN_LIMIT_FACTOR, BACKUP_FACTOR = 2.0, 1.5
 
 

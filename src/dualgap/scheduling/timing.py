@@ -25,9 +25,9 @@ def count_quorum(worker_count: int) -> int:
     return worker_count - (worker_count + 1) // 3
 
 
-def extrapolate_seconds(result: WorkerResult, row_factor: float = 1.0) -> float:
-    """Return the time that the worker needs for a complete attempt on row_factor times its rows."""
-    factor = row_factor / max(result.completed_fraction, 1e-6)
+def extrapolate_seconds(result: WorkerResult) -> float:
+    """Return the time that the worker needs for a complete attempt."""
+    factor = 1 / max(result.completed_fraction, 1e-6)
     return sum(result.phase_seconds.values()) + (factor - 1) * result.phase_seconds["pass"]
 
 

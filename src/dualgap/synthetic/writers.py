@@ -122,7 +122,7 @@ def _write_parquet(stream: BinaryIO, batches: Iterable[CsrBatch], column_count: 
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    from dualgap.formats.parquet import COLUMN_COUNT_KEY, INDEX_COLUMN, VALUE_COLUMN
+    from dualgap.formats.sparse_parquet import COLUMN_COUNT_KEY, INDEX_COLUMN, VALUE_COLUMN
 
     schema = pa.schema(
         {

@@ -54,7 +54,6 @@ class Attempt:
         self.divided_ids: set[str] = set()
         self.included: dict[str, WorkerResult] = {}
         self.reports: dict[str, WorkerResult] = {}
-        # The owners whose calls were still running when the attempt no longer needed them.
         self.failures: dict[str, TransferFailure] = {}
         self._included_by_owner = defaultdict[str, dict[str, tuple[int, ...]]](dict)
 

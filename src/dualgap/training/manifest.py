@@ -1,7 +1,7 @@
 """The fixed plan of a job, and the manifest that each of its rounds commits."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import ClassVar, NamedTuple
 
@@ -222,14 +222,6 @@ class GroupIndex:
         indices = np.full(block_ids.max() + 1, len(members), np.int32)
         indices[block_ids] = np.repeat(np.arange(len(members)), list(map(len, members)))
         return indices
-
-
-def select_groups(
-    groups: Sequence[DualGroup], assignment: Mapping[str, Sequence[int]]
-) -> dict[str, tuple[DualGroup, ...]]:
-    """Return for each key of assignment the groups, restricted to its blocks."""
-    index = GroupIndex(groups)
-    return {key: index.select_groups(block_ids) for key, block_ids in assignment.items()}
 
 
 def replace_groups(

@@ -74,7 +74,7 @@ class WorkerTasks:
     async def resend_update(self, request: ResendUpdate) -> None:
         task = self._tasks.get(request.task_id) if request.attempt_id == self._attempt_id else None
         if task is None or (updates := task.control.updates) is None:
-            raise UnavailableError(f"the update of attempt {request.attempt_id} is gone")
+            raise UnavailableError(f"the update of attempt {request.attempt_id} was discarded")
         index, network = request.shard_index, self._context.network
         await push_update(network, task.control.request, updates, index, request.address)
 

@@ -40,7 +40,7 @@ class AttemptRunner:
     ) -> None:
         self._feedback = feedback
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
-        self._notices = TaskSet()
+        self._notifications = TaskSet()
         # The base of the last pass, and its slow workers.
         self._slow_ids: dict[Digest, list[str]] = {}
 
@@ -150,7 +150,7 @@ class AttemptRunner:
             )
         attempt_times = AttemptTimes(attempt, timing, weights, len(owned))
         runner = TaskRunner(
-            self._term, pool, self._shards, attempt, owned, attempt_times, self._notices
+            self._term, pool, self._shards, attempt, owned, attempt_times, self._notifications
         )
         seconds = await runner.run_tasks(requests, self._slow_ids.get(request.base, ()))
         attempt.deadline_seconds = max(timing.get_deadline_seconds(), 2 * seconds)

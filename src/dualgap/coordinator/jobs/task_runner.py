@@ -35,7 +35,7 @@ MAX_NOTIFYING_COUNT = 16
 
 
 class TaskRunner:
-    """notices keeps the calls that need no reply, which may outlive the attempt."""
+    """notifications keeps the calls that need no reply, which may outlive the attempt."""
 
     def __init__(
         self,
@@ -45,10 +45,10 @@ class TaskRunner:
         attempt: Attempt,
         owner_ids: Iterable[str],
         times: AttemptTimes,
-        notices: TaskSet,
+        notifications: TaskSet,
     ) -> None:
         self._term, self._pool, self._shards = term, pool, shards
-        self._attempt, self._times, self._notices = attempt, times, notices
+        self._attempt, self._times, self._notifications = attempt, times, notifications
         self._workers = {key: pool.workers[key] for key in owner_ids}
         self._calls = TaskSet()
         self._call_tasks: dict[str, asyncio.Task[None]] = {}
@@ -143,15 +143,15 @@ class TaskRunner:
                 self._cancel_task(task_id)
             elif task_id in late_tasks or self._is_silent(task.worker_id):
                 self._late_ids.add(task.worker_id)
-        is_stuck = False
+        is_blocked = False
         for task_id in list(self._open_ids):
             is_late = attempt.tasks[task_id].worker_id in self._late_ids
             if is_late or task_id not in attempt.pending_tasks:
                 if self._divide_task(task_id):
                     del self._open_ids[task_id]
                 else:
-                    is_stuck = True
-        if not is_stuck:
+                    is_blocked = True
+        if not is_blocked:
             self._progress_seconds = seconds
         has_failure = len(self._failed_ids) > 1
         is_expired = has_failure and seconds > self._progress_seconds + attempt.request.timeout
@@ -207,11 +207,11 @@ class TaskRunner:
         self._attempt.exclude_task(task_id)
         self._call_tasks[task_id].cancel()
         request = CancelTask(self._attempt.request.attempt_id, task_id)
-        self._send_notice(self._attempt.tasks[task_id].worker_id, request)
+        self._send_notification(self._attempt.tasks[task_id].worker_id, request)
 
-    def _send_notice(self, worker_id: str, request: Request[None]) -> None:
+    def _send_notification(self, worker_id: str, request: Request[None]) -> None:
         address, timeout = self._workers[worker_id].address, self._attempt.request.timeout
-        self._notices.start_task(self._term.context.network.call(address, request, timeout))
+        self._notifications.start_task(self._term.context.network.call(address, request, timeout))
 
     def _revise_attempt(self, limit_seconds: float) -> None:
         self._shards.replace_lost_servers()
@@ -224,7 +224,7 @@ class TaskRunner:
         self._revision = ReviseAttempt(sent.attempt_id, sent.revision + 1, limit_seconds, addresses)
         tasks = self._attempt.pending_tasks.values()
         for worker_id in dict.fromkeys(task.worker_id for task in tasks):
-            self._send_notice(worker_id, self._revision)
+            self._send_notification(worker_id, self._revision)
 
     async def _call_worker(self, task_id: str, request: RunAttempt | RunTask) -> None:
         attempt, pool, network = self._attempt, self._pool, self._term.context.network

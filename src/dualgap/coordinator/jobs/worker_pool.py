@@ -154,7 +154,9 @@ class WorkerPool:
 
         def has_handover() -> bool:
             times = self._handover_times
-            return any(times.get(key, 0.0) > membership.time for key in scheduler.list_givers())
+            return any(
+                times.get(key, 0.0) > membership.time for key in scheduler.list_handover_owners()
+            )
 
         await self._wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds())
         await self._wait_until(lambda: not has_handover(), math.inf)
@@ -233,7 +235,7 @@ class WorkerPool:
                     self.scheduler.add_copies(worker_id, self._recorded_blocks.pop(identity))
 
     def _check_worker(self, worker_id: str, deadline_seconds: float) -> None:
-        """Evict a worker at once if it is certainly gone, and for a delay only after a deadline."""
+        """Evict a worker at once if it has exited or failed, and if late only after a deadline."""
         membership, identity = self._term.membership, self.workers[worker_id]
         member = membership.members.get(worker_id)
         if member is None or member.identity is not identity or member.has_exited:
@@ -268,7 +270,7 @@ class WorkerPool:
             self._evict_worker(worker_id, "it has sent no heartbeat for a deadline")
 
     def _evict_worker(self, worker_id: str, reason: str, has_failed: bool = False) -> None:
-        """A worker that could disturb the job again returns late, and with few rows."""
+        """A second eviction suspends the worker. has_failed does too, and minimizes its share."""
         logger.warning("worker_evicted worker=%s reason=%r", worker_id, reason)
         membership = self._term.membership
         if (has_failed or worker_id in self._evicted_ids) and worker_id in membership.members:
@@ -370,7 +372,7 @@ class WorkerPool:
         if not (self.scheduler.count_unowned_blocks() or error):
             if self._has_unowned_blocks:
                 logger.info("blocks_loaded workers=%d", len(self.workers))
-            if self._has_unowned_blocks or not self.scheduler.list_givers():
+            if self._has_unowned_blocks or not self.scheduler.list_handover_owners():
                 self.changes.notify_waiters()
 
 

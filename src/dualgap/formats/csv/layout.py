@@ -11,12 +11,9 @@ from dualgap.errors import InvalidInputError
 from dualgap.formats.csv.escaping import QUOTE, STANDARD_CONTENT, Quoting, has_quoting
 from dualgap.formats.source import ReadRequest
 from dualgap.formats.tables.arrow_types import normalize_name
-from dualgap.formats.tables.columns import (
-    TableSchema,
-    list_used_columns,
-    validate_column_count,
-)
+from dualgap.formats.tables.columns import list_used_columns, validate_column_count
 from dualgap.formats.tables.kinds import NUMBER, ColumnKind, infer_text_kind
+from dualgap.formats.tables.table_schema import TableSchema
 from dualgap.formats.text import read_sample
 from dualgap.schema.column_types import BOOLEAN_NUMBERS, MISSING_NUMBERS
 from dualgap.schema.limits import MAX_LINE_BYTE_COUNT

@@ -2,20 +2,16 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Sequence
 from itertools import chain
 
 import msgspec
 
 from dualgap.errors import InvalidInputError
-from dualgap.files.locations import find_partition_values
 from dualgap.formats.source import ReadRequest
-from dualgap.formats.tables.arrow_types import normalize_name
-from dualgap.formats.tables.kinds import ColumnKind, infer_text_kind
+from dualgap.formats.tables.table_schema import TableSchema, format_names
+from dualgap.formats.tables.time_columns import resolve_event_time
 from dualgap.formats.text import quote_text
-from dualgap.runtime.caching import cache_property
-from dualgap.schema.durations import DEFAULT_TIME_RESOLUTION, parse_duration
 from dualgap.schema.limits import MAX_COLUMN_COUNT
 from dualgap.schema.specification import (
     DEFAULT_HASH_MODULUS,
@@ -23,118 +19,21 @@ from dualgap.schema.specification import (
     FIRST_TYPED_VERSION,
     UNTYPED_HASH_MODULUS,
     ColumnHashing,
-    EventTime,
     FeatureSpecification,
     ReadOptions,
     StatedRoles,
-    list_struct_fields,
     merge_roles,
 )
 
 # pandas and Dask write a row index under these names. Spreadsheets add unnamed empty columns.
 UNNAMED_COLUMN = re.compile(r"|unnamed: \d+|__index_level_\d+__|__null_dask_index__")
-MAX_LISTED_COLUMN_COUNT = 15
-DATE_PART_NAMES, CLOCK_PART_NAMES = ("month", "day"), ("hour", "hr", "hh", "h", "minute")
-DATE_START = re.compile(r"(19|20)\d\d")
 ROLE_ADVICE = "list all quantities in --numeric-columns, or identifiers in --categorical-columns"
-
-
-@dataclass(frozen=True)
-class TableSchema:
-    """names are normalized. Without a header they are the positions "0", "1" and so on.
-
-    The last names are those of constants: the columns of Hive partition directories.
-    Options may also refer to absent_names, which have no position.
-    """
-
-    names: Sequence[str]
-    kinds: Sequence[ColumnKind]
-    has_header: bool
-    constants: dict[str, str] = field(default_factory=dict)
-    absent_names: frozenset[str] = frozenset()
-
-    @property
-    def positional_column_count(self) -> int | None:
-        return None if self.has_header else len(self.names) - len(self.constants)
-
-    def add_partition_columns(self, request: ReadRequest) -> "TableSchema":
-        has_types = request.hashing_version >= FIRST_TYPED_VERSION
-        values = {
-            normalize_name(key): text if has_types else strip_leading_zeros(text)
-            for key, text in find_partition_values(request.path).items()
-        }
-        constants = {name: text for name, text in values.items() if name not in self.names}
-        kinds = [*self.kinds, *(infer_text_kind([text]) for text in constants.values())]
-        return TableSchema([*self.names, *constants], kinds, self.has_header, constants)
-
-    @cache_property
-    def positions(self) -> dict[str, int]:
-        """Maps each name, and each position that is not also a name, to a position."""
-        by_position = {str(position): position for position in range(len(self.names))}
-        return by_position | {name: position for position, name in enumerate(self.names)}
-
-    def find_column(self, reference: str, purpose: str) -> str:
-        position = self.positions.get(normalize_name(reference))
-        if position is None:
-            raise InvalidInputError(
-                f"no column {quote_text(reference)} for {purpose}; the columns are "
-                f"{_list_names(self.names)}"
-            )
-        return self.names[position]
-
-    def find_columns(self, references: Iterable[str], purpose: str) -> set[str]:
-        """Return the names of columns given as names, positions, ranges FIRST-LAST or structs."""
-        names: set[str] = set()
-        for reference in references:
-            first, _, last = map(normalize_name, reference.partition("-"))
-            start, end = self.positions.get(first, -1), self.positions.get(last, -1)
-            if first and 0 <= start <= end and normalize_name(reference) not in self.positions:
-                names.update(self.names[start : end + 1])
-            elif fields := self._list_struct_fields(normalize_name(reference)):
-                names.update(fields)
-            elif normalize_name(reference) in self.absent_names:
-                names.add(normalize_name(reference))
-            else:
-                names.add(self.find_column(reference, purpose))
-        return names
-
-    def _list_struct_fields(self, parent: str) -> list[str]:
-        names = () if parent in self.positions else (*self.names, *self.absent_names)
-        return list_struct_fields(parent, names)
-
-    def add_absent_columns(self, request: ReadRequest) -> "TableSchema":
-        """Accept the optional columns that the file lacks. A range needs both of its ends."""
-        if not (request.has_optional_columns and self.has_header):
-            return self
-        options, stored = request.options, request.known_specification.hashing
-        references = (*options.feature_columns, *options.ignore_columns, *chain(*options.crosses))
-        names = {
-            name
-            for name in map(normalize_name, references)
-            if not (name.isdigit() or self.positions.keys() & name.split("-", 1))
-        }
-        names.update(chain(*stored.list_features()) if stored else ())
-        return replace(self, absent_names=frozenset(names.difference(self.names)))
-
-    def list_replaced_structs(self, specification: FeatureSpecification) -> set[str]:
-        """Return the stored columns of the null type that this file shows to be structs."""
-        hashing = specification.hashing
-        if not hashing or hashing.version < FIRST_TYPED_VERSION:
-            return set()
-        names = {*hashing.numeric_columns, *hashing.categorical_columns}
-        untyped = names.difference(specification.get_column_types(), self.names)
-        return {name for name in untyped if list_struct_fields(name, {*self.names} - names)}
 
 
 def get_hashing(specification: FeatureSpecification) -> ColumnHashing:
     if specification.hashing is None:
         raise InvalidInputError("the model was trained on feature indices, not on a table")
     return specification.hashing
-
-
-def strip_leading_zeros(text: str) -> str:
-    """Spark and pandas read the directory hour=03 as the integer 3."""
-    return str(int(text)) if text.isascii() and text.isdigit() else text
 
 
 def validate_column_count(column_count: int) -> None:
@@ -145,45 +44,6 @@ def validate_column_count(column_count: int) -> None:
 def resolve_offset_column(schema: TableSchema, request: ReadRequest) -> str | msgspec.UnsetType:
     reference = request.options.offset_column or request.known_specification.offset_column
     return schema.find_column(reference, "--offset-column") if reference else msgspec.UNSET
-
-
-def resolve_event_time(schema: TableSchema, request: ReadRequest) -> EventTime | msgspec.UnsetType:
-    options, stored = request.options, request.known_specification.event_time
-    if request.model_specification:
-        return msgspec.UNSET
-    references = list(stored.columns if stored else ())
-    if (text := options.time_column) is not None:
-        references = [text] if normalize_name(text) in schema.names else text.split(",")
-    names = [schema.find_column(item, "--time-column") for item in references if item]
-    if not names:
-        if options.time_resolution:
-            raise InvalidInputError("--time-resolution needs --time-column")
-        return msgspec.UNSET
-    # Polars also writes the columns of the directories into the files, so they are no constants.
-    directories = {
-        normalize_name(key): text for key, text in find_partition_values(request.path).items()
-    }
-    if len(names) == 1 and names[0] in directories:
-        names = _list_time_directories(directories, names[0])
-    if repeated := [name for name in names if schema.names.count(name) > 1]:
-        raise InvalidInputError(f"the time column {_list_names(repeated)} occurs more than once")
-    if stored and not options.time_resolution:
-        return EventTime(tuple(names), stored.resolution)
-    resolution = options.time_resolution or DEFAULT_TIME_RESOLUTION
-    return EventTime(tuple(names), parse_duration("--time-resolution", resolution))
-
-
-def _list_time_directories(directories: dict[str, str], name: str) -> list[str]:
-    """Complete name by the other parts of its time, as in dt=2024-01-31/hour=03."""
-    names = list(directories)
-    dates = [key for key in names[: names.index(name) + 1] if DATE_START.match(directories[key])]
-    if not dates or (len(directories[name]) > len("yyyy") and name not in dates):
-        return [name]
-    first, text = dates[-1], directories[dates[-1]]
-    parts = {name, *(DATE_PART_NAMES if len(text) == len("yyyy") else ())}
-    if len(text) <= len("yyyymmdd" if text.isdigit() else "yyyy-mm-dd"):
-        parts.update(CLOCK_PART_NAMES)
-    return [first, *(key for key in names[names.index(first) + 1 :] if key in parts)]
 
 
 def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureSpecification:
@@ -234,12 +94,12 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
         is_unexpected = schema.has_header and hashing.positional_column_count
         raise InvalidInputError(
             "these columns are in the feature specification but not in the file: "
-            + _list_names(names)
+            + format_names(names)
             + ("; the file has a header, and the training files had none" if is_unexpected else "")
         )
     if names := [name for name in used_columns if counts[name] > 1]:
         raise InvalidInputError(
-            f"these columns occur more than once, ignoring case: {_list_names(names)}"
+            f"these columns occur more than once, ignoring case: {format_names(names)}"
         )
     if not (hashing.numeric_columns or hashing.categorical_columns or hashing.crosses):
         raise InvalidInputError("the table has no feature columns; check --delimiter")
@@ -255,7 +115,7 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
         raise InvalidInputError("--numeric-transform log needs --numeric-columns")
     if names := [name for name in list_crossed_columns(hashing) if name in hashing.numeric_columns]:
         raise InvalidInputError(
-            f"--cross needs categorical columns, but these are numeric: {_list_names(names)}"
+            f"--cross needs categorical columns, but these are numeric: {format_names(names)}"
         )
     stated = _find_categorical_columns(schema, request.options)
     kinds = dict(zip(schema.names, schema.kinds, strict=True))
@@ -266,7 +126,7 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
     if hashing.version > 1 and (names := [name for name in dates if name not in accepted_dates]):
         raise InvalidInputError(
             "these columns have dates in a local format, which would be other features than the "
-            f"same dates in ISO 8601: {_list_names(names)}; write them like 2024-01-31, or list "
+            f"same dates in ISO 8601: {format_names(names)}; write them like 2024-01-31, or list "
             "the columns in --categorical-columns to hash their text"
         )
     if not request.infers_roles:
@@ -278,7 +138,7 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
     if not accepts_mixed and (names := [name for name in inferred if kinds[name] == "mixed"]):
         raise InvalidInputError(
             "these columns have fractions, but mostly text that is not a number: "
-            f"{_list_names(names)}; leave the cells of missing quantities empty, or list the "
+            f"{format_names(names)}; leave the cells of missing quantities empty, or list the "
             "columns in --categorical-columns"
         )
     stored = request.known_specification.hashing
@@ -286,7 +146,7 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
     if names := [name for name in added if kinds[name] == "whole_float"]:
         raise InvalidInputError(
             "these columns have a floating-point type but only whole numbers, as pandas stores "
-            f"identifiers with a missing value: {_list_names(names)}; {ROLE_ADVICE}"
+            f"identifiers with a missing value: {format_names(names)}; {ROLE_ADVICE}"
         )
     return [name for name in inferred if kinds[name] in ("integer", "empty")]
 
@@ -351,7 +211,7 @@ def _select_features(
     ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
     if removed := sorted(stored_names.intersection(schema.names) - (names - ignored)):
         raise InvalidInputError(
-            f"the options omit the stored feature columns {_list_names(removed)}; to remove a "
+            f"the options omit the stored feature columns {format_names(removed)}; to remove a "
             "column, import into a new dataset, on which a model can warm-start"
         )
     crosses = set(stored.crosses if stored else ())
@@ -363,7 +223,7 @@ def _select_features(
         if unselected := sorted(roles - names - stored_names):
             raise InvalidInputError(
                 "these columns have a role, but are not in --feature-columns: "
-                + _list_names(unselected)
+                + format_names(unselected)
             )
         names &= candidates
         names |= stored_names - schema.list_replaced_structs(request.known_specification)
@@ -489,7 +349,7 @@ def _apply_options(
     if conflicts := sorted(name for name, count in role_counts.items() if name and count > 1):
         raise InvalidInputError(
             "a column can be only one of label, weight, offset, numeric, categorical and ignored: "
-            f"{_list_names(conflicts)}"
+            f"{format_names(conflicts)}"
         )
     features = {*defaults.numeric_columns, *defaults.categorical_columns, *numeric, *categorical}
     features -= {*targets, *ignored}
@@ -506,9 +366,3 @@ def _apply_options(
         version=version,
         crosses=tuple(sorted(crosses)) or defaults.crosses,
     )
-
-
-def _list_names(names: Sequence[str]) -> str:
-    listed = ", ".join(map(quote_text, names[:MAX_LISTED_COLUMN_COUNT]))
-    omitted_count = len(names) - MAX_LISTED_COLUMN_COUNT
-    return f"{listed} and {omitted_count} more" if omitted_count > 0 else listed

@@ -17,16 +17,15 @@ from dualgap.formats.tables.arrow_types import decode_cells
 from dualgap.formats.tables.category_bytes import encode_cells
 from dualgap.formats.tables.cells import convert_required_numbers
 from dualgap.formats.tables.columns import (
-    TableSchema,
     check_roles,
     list_absent_columns,
     list_crossed_columns,
     list_used_columns,
     resolve_specification,
-    strip_leading_zeros,
 )
 from dualgap.formats.tables.hashing import hash_columns
 from dualgap.formats.tables.kinds import is_fractional
+from dualgap.formats.tables.table_schema import TableSchema, strip_leading_zeros
 from dualgap.formats.tables.times import convert_times
 from dualgap.formats.text import quote_text
 from dualgap.migrations.hashing.categories import format_category

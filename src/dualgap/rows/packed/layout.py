@@ -19,7 +19,6 @@ MAX_BLOCK_NONZERO_COUNT = 8_000_000
 MAX_LABEL_COUNT = 16
 MAX_ATTRIBUTE_COUNT = 16  # Including the time.
 MAX_ATTRIBUTE_VALUE_COUNT = 4096
-MAX_ATTRIBUTE_VALUE_LENGTH = 255
 
 TILE_ROW_COUNT = 32
 # The lists of a tile are the tiers, which start at these codes, and then UNCODED and VALUED.

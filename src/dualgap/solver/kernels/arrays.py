@@ -10,7 +10,6 @@ Buffer = bytes | memoryview
 Flags = NDArray[np.bool_]
 Bytes = NDArray[np.uint8]
 Indices = NDArray[np.uint32]
-Words = NDArray[np.uint64]
 Integers = NDArray[np.int64]
 Singles = NDArray[np.float32]
 Floats = NDArray[np.float64]
