@@ -12,10 +12,10 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [method.md](method.md) | One controller for real and generated data | Current, except for absent workers |
 | [error-feedback.md](error-feedback.md) | Rounds with slow, absent and lost workers, and after suspensions | Current |
 | [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current |
-| [exchange-formats.md](exchange-formats.md) | Shards, payloads, duals and certificates around the new row engine, with work packages | Decided, not yet built |
+| [exchange-formats.md](exchange-formats.md) | A design for shards, payloads, duals and certificates around the row engine | Tasks and decay are built, with changes: tasks.md, event-time.md. The rest is not built |
 | [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |
 | [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Replaced by row-pass.md |
-| [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | Current, except as row-pass.md, feature-space.md and worker-cache.md record |
+| [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | The bytes are current. Its first table says which parts of the engine differ or are not built |
 | [row-pass.md](row-pass.md) | The decoder, the pass and ranked copies as built, and their roofline | Current |
 | [feature-space.md](feature-space.md) | Numberings, records, scans, `audit` and `evaluate --dataset` as built, and their roofline | Current |
 | [worker-cache.md](worker-cache.md) | Cache files, admission, compact duals and streamed rows as built | Current |
@@ -23,7 +23,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [negative-sampling.md](negative-sampling.md) | Calibration with negative sampling | Current |
 | [unreachable-gaps.md](unreachable-gaps.md) | Gaps that cannot be certified | Current |
 | [solver-formats.md](solver-formats.md) | Fixed point, quantization and certificates | Current, except the model payload and the intercept: round-engine.md |
-| [worker-compute.md](worker-compute.md) | The local pass, second attempt | Replaced by row-kernels.md, which continues it |
+| [worker-compute.md](worker-compute.md) | The local pass, second attempt | Replaced by row-kernels.md, and then by row-pass.md |
 | [solver-kernel.md](solver-kernel.md) | The local pass, first attempt | Replaced by worker-compute.md |
 | [controller.md](controller.md) | The controller of 0.1.0 | Replaced by method.md |
 | [opening.md](opening.md) | Fewer passes on few workers | Replaced by method.md |
@@ -44,8 +44,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Stripes are current; the rest is replaced by shares.md and tasks.md |
 | [job-queue.md](job-queue.md) | Priorities and penalty selection | Current |
 | [round-overhead.md](round-overhead.md) | The fixed cost of a round | Current |
-| [worker-loading.md](worker-loading.md) | Importing and loading with many threads | Current |
-| [stragglers.md](stragglers.md) | The first rules for slow workers | Replaced by scheduling.md |
+| [worker-loading.md](worker-loading.md) | Importing and loading with many threads | Replaced by import-pipeline.md and worker-cache.md |
+| [stragglers.md](stragglers.md) | The first rules for slow workers | Replaced by scheduling.md, and then by shares.md and tasks.md |
 
 ## Storage and consensus
 
@@ -69,7 +69,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 
 | File | Subject | Status |
 |---|---|---|
-| [input.md](input.md) | Readers, blocks and the generator | Current |
+| [input.md](input.md) | Readers, blocks and the generator | Current, except for blocks: packed-blocks-format.md |
 | [table-input.md](table-input.md) | Keys of values, and column roles | Current for roles. Its keys are those of hashing versions before 4 |
 | [hashing-version-4.md](hashing-version-4.md) | Column types, and keys that never reinterpret text | Current |
 | [hashing-trial.md](hashing-trial.md) | Hashing version 4 and the upgrade in hourly pipelines | Current. Two open finds are closed by changing-columns.md |
@@ -87,10 +87,10 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [import-speed.md](import-speed.md) | The kernels that split text, hash cells and sort rows | Current |
 | [import-trial.md](import-trial.md) | The rules of an import in hourly pipelines | Current |
 | [import-tests.md](import-tests.md) | The model test of imports, and the tests that it replaces | Current |
-| [import.md](import.md) | One commit per import, identity, parser processes | Current |
+| [import.md](import.md) | One commit per import, identity, parser processes | Current, except for threads and large files: import-pipeline.md |
 | [stored-rows.md](stored-rows.md) | Replacing and deleting rows | Current for deleted rows on workers. Replacement: replaced by import-decision.md |
-| [data-movement.md](data-movement.md) | Bytes moved by imports, reads and audits | Current |
-| [pipeline.md](pipeline.md) | The time from files to a model, outside the solver | Current |
+| [data-movement.md](data-movement.md) | Bytes moved by imports, reads and audits | Current, except for bytes per row, large files and the audit: import-pipeline.md, feature-space.md |
+| [pipeline.md](pipeline.md) | The time from files to a model, outside the solver | Current, except for the load of rows: worker-cache.md |
 
 ## Interfaces
 

@@ -72,3 +72,10 @@ interval now grows only with the time since the last clean one.
 
 `tests/simulation/test_commit_pauses.py`, `tests/consensus/test_etcd_leadership.py` (real etcd behind a proxy), `test_lease.py`, `test_relayed_copies.py`,
 `test_server_links.py` and `test_scan_interval.py`. The broken link of `test_relayed_copies.py` now also fails probes. 1,000 seeds of the simulator passed.
+
+## Thresholds
+
+| Mechanism | Rule |
+|---|---|
+| Servers | Workers repeat failed transfers. An absent server's shard moves within the attempt, and only its slices are resent. A persistently slow shard moves too. So do the shards of a server for which over a third of the workers report failed transfers. A server that is late with a heartbeat and refuses a connection is absent at once |
+| Broken links | Once a round has lasted twice its usual time (at least 0.4 s), each worker calls all servers, and each server three others. A link is broken if no byte arrives for the time of an absence, or at least 1 s. One end of each broken link is suspended until that link works again: the one with the largest fraction of broken links |

@@ -27,6 +27,17 @@ An RPC for the cached keys was built first and removed: a plan is made as soon a
 Spare copies are not fetched during a job, because that costs an estimated third of a pass. The first job after an import therefore has none.
 In the assignment alone, 95% of one lost worker's blocks of 8 go to their spare copies, 80% for two, and 65% for 16 of 64 (the tests' lower bounds).
 
+## Thresholds
+
+| Mechanism | Rule |
+|---|---|
+| Share | In proportion to the worker's speed, from 0.05 to 1.3 times the median. It changes once the delays of at least two consecutive attempts add up to a deadline. An added worker gets its share at once, and the owners keep working until it has loaded it |
+| Late workers | Once two thirds have reported, the others get the median time multiplied by `1 + 1.5 * pending / finished`, and more if they have more rows. The previous passes give a first limit. A pass then takes their partial work, and closes without it after that margin again, and after at least 0.5 s. In a scan, backup tasks start at 1.5 times the median, or when an owner fails or finds itself over twice as slow |
+| Round deadline | Three median rounds plus the time to reload 30% of the rows; at least 1 s, and at least twice the minimum time of an absence |
+| Absence | No heartbeat for half a deadline, or for 4 s. The minimum is three heartbeat intervals (0.45 s up to 75 nodes, 3 s from 500), and more when all heartbeats are late |
+| Eviction | At once if a worker refuses a connection, or after two failed calls in a row. Otherwise after a deadline without a report, or without a heartbeat (then at most 10 s). After a failure or a second eviction, it returns after 1 to 16 deadlines, or with the next job |
+| Repeated errors | After five internal errors, a worker gets no blocks until the next commit. The job fails if that holds for most workers |
+
 ## Which blocks move
 
 Duals are stored in chunks of 131,072 consecutive rows of one owner, and a block of this benchmark has about 330 rows. A receiver of a stripe thus reads every chunk.
