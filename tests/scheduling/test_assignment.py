@@ -5,7 +5,7 @@ import pytest
 
 from dualgap.coordinator.jobs.shard_pool import place_shards
 from dualgap.membership.heartbeats import NodeIdentity
-from dualgap.scheduling.assignment import MAX_HELPER_COUNT, BlockAssignment
+from dualgap.scheduling.assignment import MAX_BACKUP_WORKER_COUNT, BlockAssignment
 from dualgap.scheduling.history import WorkerHistory
 from tests.scheduling.model import create_assignment, create_shares, create_table, load_targets
 
@@ -201,7 +201,7 @@ def test_each_block_has_one_spare_copy_from_which_others_finish_it(worker_count)
         assert row_count == pytest.approx(TABLE.row_counts.sum() / worker_count, rel=0.15)
     assert not assignment.plan_spare_copies(shares, seed=2)
     parts = assignment.divide_blocks(owned["worker-0001"], shares.keys() - {"worker-0001"})
-    assert len(parts) == min(MAX_HELPER_COUNT, worker_count - 1)
+    assert len(parts) == min(MAX_BACKUP_WORKER_COUNT, worker_count - 1)
     assert compute_cached_fraction(parts, spare_ids) > 0.9
 
 

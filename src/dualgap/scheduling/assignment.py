@@ -30,10 +30,10 @@ BALANCE_TOLERANCE = 0.15
 # A worker loads its share in several batches, so that others can take the batches of a slow one.
 BATCHES_PER_SHARE = 8
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 2**21, 2**28
-# A block's most recent holders are remembered.
+# The number of workers that are recorded as having a block, the most recent first.
 MAX_COPY_COUNT = 4
 # This many workers hold the spare copies of one worker's blocks, and can finish its work.
-MAX_HELPER_COUNT = 16
+MAX_BACKUP_WORKER_COUNT = 16
 
 
 class BlockAssignment:
@@ -188,7 +188,7 @@ class BlockAssignment:
             return {}
         indices = np.roll([*map(self._get_index, names)], ids[0])  # Varies the order of equals.
         counts = np.bincount(self._copies.take(ids, 1).ravel(), minlength=len(self._worker_indices))
-        indices = indices[np.argsort(-counts[indices], kind="stable")[:MAX_HELPER_COUNT]]
+        indices = indices[np.argsort(-counts[indices], kind="stable")[:MAX_BACKUP_WORKER_COUNT]]
         quotas = np.bincount(indices, minlength=len(counts)) * self._costs[ids].sum() / len(indices)
         workers = self._fill_quotas(ids, np.zeros_like(ids), quotas, np.ones(len(ids), bool))
         parts = {
@@ -200,7 +200,10 @@ class BlockAssignment:
         """Return the blocks that each worker should fetch, so that each has a second holder."""
         names, is_owned = sorted(worker_ids), self._owners != NO_WORKER
         has_spare = ((self._copies != NO_WORKER) & (self._copies != self._owners)).any(axis=0)
-        ids, count = np.flatnonzero(is_owned & ~has_spare), min(MAX_HELPER_COUNT, len(names) - 1)
+        ids, count = (
+            np.flatnonzero(is_owned & ~has_spare),
+            min(MAX_BACKUP_WORKER_COUNT, len(names) - 1),
+        )
         if count < 1:
             return {}
         ranks = self._get_weights({key: rank for rank, key in enumerate(names)}).astype(int)

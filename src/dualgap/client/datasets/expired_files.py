@@ -1,4 +1,4 @@
-"""Remembers the files whose rows have all expired, so that an import need not read them again."""
+"""Records the files whose rows have all expired, so that an import need not read them again."""
 
 import math
 from collections.abc import Iterable, Sequence

@@ -18,7 +18,7 @@ from dualgap.training.messages import PreloadBlocks
 
 logger = logging.getLogger(__name__)
 PRELOAD_TIMEOUT = 300.0
-# The stripes of this many partitions are remembered.
+# The number of cached stripe offsets.
 MAX_PARTITION_COUNT = 10_000
 
 
