@@ -49,7 +49,9 @@ async def read_packed_blocks(
     batches, dictionary = split_blocks(blocks, READ_BYTE_COUNT), None
     parts = await map_concurrently(partial(read_stored_blocks, source), batches, concurrency)
     if not all(block.dictionary for block in chain(*parts)):
-        dictionary = await run_blocking(create_local_dictionary, [*chain(*parts)])
+        locations, stored = [block.reference.location for block in blocks], [*chain(*parts)]
+        async with verify_afterwards(locations, stored):
+            dictionary = await run_blocking(create_local_dictionary, stored)
     return [*chain(*await map_concurrently(pack_batch, range(len(parts)), concurrency))]
 
 
