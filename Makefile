@@ -68,7 +68,7 @@ $(BIN)/promtool: | system-packages
 	touch $@
 
 .venv/solver-kernels: .venv/installed
-	$(SOURCE_PYTHON) -c "from dualgap.solver.warmup import load_kernels; load_kernels()"
+	$(SOURCE_PYTHON) -m dualgap.cluster.compiler_process
 	touch $@
 
 # Otherwise each parser process of each concurrent import compiles these kernels itself.

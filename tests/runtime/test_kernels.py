@@ -53,6 +53,18 @@ def test_cached_kernel_is_recompiled_when_a_callee_in_another_file_changes(run_c
     assert run_caller(22) == "22 compiled"
 
 
+def test_callee_has_separate_cached_code_for_python_and_for_kernels(run_caller, tmp_path):
+    call_from_python = "from example.callee import get_value; print(get_value())"
+    assert run_caller(1) == "1 compiled"
+    assert run_caller(1, call_from_python) == "1\n1 cached"
+    (subroutine_path,) = tmp_path.rglob("*.subroutine.*.nbc")
+    modification_time = subroutine_path.stat().st_mtime_ns
+    (caller_path,) = tmp_path.rglob("caller.*.nbc")
+    caller_path.unlink()
+    assert run_caller(1, call_from_python) == "1\n1 compiled"
+    assert subroutine_path.stat().st_mtime_ns == modification_time
+
+
 def test_interrupted_cache_write_does_not_revive_old_code(run_caller):
     """As on a full disk, there is space for an index but not for the code."""
     assert run_caller(1) == "1 compiled"

@@ -6,7 +6,7 @@ import sys
 PROGRAM = """
 import gc
 from numba.core.dispatcher import Dispatcher
-from dualgap.solver.warmup import load_kernels
+from dualgap.solver.warmup import load_kernels, load_pass_kernel, load_scan_kernel
 from tests.solver.random_jobs import Job, create_data
 
 def list_signatures():
@@ -17,6 +17,9 @@ data = create_data("logistic")
 load_kernels()
 loaded = list_signatures()
 assert list(Job(data, "logistic", 1, 1).run_rounds(200))[-1].is_certified
+# With other argument types, the parallel compilation of these would be wasted.
+load_pass_kernel()
+load_scan_kernel()
 assert loaded and list_signatures() == loaded, list_signatures() - loaded
 """
 

@@ -39,10 +39,10 @@ def load_role(is_metadata: bool) -> RoleFunction:
 
         return supervise_etcd
     with freeze_new_objects():
+        from dualgap.cluster.compiler_process import load_kernels_in_parallel
         from dualgap.cluster.wiring import serve_role
-        from dualgap.solver.warmup import load_kernels
 
-        load_kernels()
+        load_kernels_in_parallel()
         prepare_decoders()
     return serve_role
 

@@ -23,9 +23,9 @@ logger = logging.getLogger(__name__)
 _CHECKSUM_SIZE = 16
 
 
-def enable_caching(kernel: Any) -> None:
+def enable_caching(kernel: Any, name_suffix: str = "") -> None:
     try:
-        kernel._cache = _KernelCache(kernel.py_func)
+        kernel._cache = _KernelCache(kernel.py_func, name_suffix)
     except RuntimeError:  # The kernel has no source file.
         _warn_of_missing_cache()
 
@@ -49,12 +49,13 @@ class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
 
     _impl_class = _CacheImplementation
 
-    def __init__(self, function: Callable[..., Any]) -> None:
+    def __init__(self, function: Callable[..., Any], name_suffix: str) -> None:
         super().__init__(function)
         locator = caching.UserProvidedCacheLocator if numba.config.CACHE_DIR else _ReadOnlyLocator
         directory = locator(function, inspect.getfile(function)).get_cache_path()
         version = f"{numba.__version__} {_compute_source_digest(function.__module__)}"
-        self._cache_file = _CodeFiles(directory, self.cache_path, self._impl.filename_base, version)
+        name = self._impl.filename_base + name_suffix
+        self._cache_file = _CodeFiles(directory, self.cache_path, name, version)
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         """Omit the 0.15 s of imports that only a compilation needs."""

@@ -11,20 +11,30 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 def compile_kernel(**options: Any) -> Callable[[Function], Function]:
     """Return a numba.njit decorator that caches machine code and releases the GIL."""
+    kernel_options = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True} | options
 
     def decorate_function(function: Function) -> Function:
         import numba
 
         from dualgap.runtime.kernel_cache import enable_caching
 
-        defaults = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True}
-        kernel = numba.njit(**defaults | options)(function)
-        # Numba would compile the kernel again for each constant that another kernel passes to it.
-        find_template = kernel.get_call_template
-        kernel.get_call_template = lambda arguments, keywords: find_template(
+        @functools.cache
+        def get_subroutine() -> Any:
+            from dualgap.runtime.subroutines import SubroutineCompiler
+
+            options = {"no_cpython_wrapper": True, "pipeline_class": SubroutineCompiler}
+            subroutine = numba.njit(**kernel_options | options)(function)
+            enable_caching(subroutine, ".subroutine")
+            return subroutine
+
+        kernel = numba.njit(**kernel_options)(function)
+        enable_caching(kernel)
+        # Numba resolves a call from another kernel with these two methods. With literal types, it
+        # would compile the subroutine again for each constant argument.
+        kernel.get_overload = lambda signature: get_subroutine().get_overload(signature)
+        kernel.get_call_template = lambda arguments, keywords: get_subroutine().get_call_template(
             tuple(map(numba.types.unliteral, arguments)), keywords
         )
-        enable_caching(kernel)
         return cast(Function, kernel)
 
     return decorate_function
@@ -33,9 +43,6 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
 # Without _nrt=False, each call counts references to its arrays atomically, up to 7x slower.
 # With it, a kernel must not return an array: its caller would release a reference too many.
 compile_inline_kernel = compile_kernel(forceinline=True, _nrt=False)
-# Only a kernel may call these: Python would crash. They compile in half the time.
-compile_subroutine = compile_kernel(_nrt=False, no_cpython_wrapper=True)
-compile_inline_subroutine = compile_kernel(forceinline=True, _nrt=False, no_cpython_wrapper=True)
 
 
 def compile_lazy_kernel(function: Function) -> Function:

@@ -6,34 +6,55 @@ from msgspec.structs import replace
 from dualgap.model.objective import Objective
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import summarize_rows
-from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.kernels.threads import ONE_THREAD, Threads
+from dualgap.solver.local.batches import create_batch, create_row_settings
 from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.block_table import BlockSelection, Targets, create_table, pack_rows
-from dualgap.solver.local.feature_space import FeatureSpace
+from dualgap.solver.local.chunks import Visits, create_chunk
+from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
+from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
 from dualgap.solver.local.integer_repair import choose_dual_changes
 from dualgap.solver.local.model import ModelPayloads
-from dualgap.solver.local.pass_runner import PassRows
+from dualgap.solver.local.numbering import EMPTY_NUMBERING
+from dualgap.solver.local.pass_runner import PassRows, PassRunner
 from dualgap.solver.local.ranked_copies import create_ranked_copies
-from dualgap.solver.local.scans import UNSET_DUAL
+from dualgap.solver.local.records import create_records
+from dualgap.solver.local.scans import EVALUATION, UNSET_DUAL, Limbs, Scan, ThreadSums, scan_tiles
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
 from dualgap.solver.method.frequent_columns import count_frequent_columns
-from dualgap.solver.parameters import IntegerRepair
-from dualgap.solver.problem import create_problem
+from dualgap.solver.parameters import DualRepair, IntegerRepair
+from dualgap.solver.problem import Problem, create_problem
 from dualgap.solver.shard.state import PARTS, create_shard_state, decode_shard_state
 from dualgap.solver.steps import complete_step, create_solver_state, decide_step, plan_step
+
+_NO_VISITS = Visits(np.zeros(0, np.int64))
 
 
 def load_kernels() -> None:
     """Otherwise a node compiles or loads them during its first round."""
-    offsets, indices = np.arange(3), np.arange(2, dtype=np.int32)
-    rows = Rows(offsets, indices, offsets, indices + 2, np.full(2, 0.5), np.arange(2.0), np.ones(2))
-    summary = replace(summarize_rows(rows), dense_columns=())
-    problem = create_problem(Objective("logistic", 0.1, 0.1, True), "anchored", 1e-9, summary, 4, 1)
-    solver, state = WorkerSolver(Threads()), create_solver_state(problem)
+    load_block_kernels()
+    load_round_kernels()
+
+
+def load_block_kernels() -> None:
+    """Load the kernels that call neither scan_tiles nor visit_tiles, and need no shard."""
+    rows, problem = _create_example()
     block, selection = pack_rows(rows), [BlockSelection(0)]
-    solver.add_blocks({0: block})
+    space = FeatureSpace((), Threads(2))
+    space.add_blocks({0: block})
+    space.create_table(selection, 2)
+    create_ranked_copies(space.blocks, space.numbering, (), space.threads)
+    pass_rows = PassRows(selection, [block], create_table([block], selection, Targets(())))
+    repair, generator = IntegerRepair(0, (0,), (0.0,)), np.random.default_rng(0)
+    choose_dual_changes(problem, repair, pass_rows, np.zeros(2, np.int64), generator)
+
+
+def load_round_kernels() -> None:
+    rows, problem = _create_example()
+    solver, state = WorkerSolver(Threads()), create_solver_state(problem)
+    solver.add_blocks({0: pack_rows(rows)})
     shard = create_shard_state(problem, 0, np.zeros(0, np.int64), np.zeros(0))
-    duals = np.full(2, UNSET_DUAL)
+    selection, duals = [BlockSelection(0)], np.full(2, UNSET_DUAL)
     for _ in range(2):
         parameters = replace(plan_step(problem, state), measures_gram=True)
         payloads = [ModelPayloads(*shard.parts[:2])]
@@ -55,11 +76,36 @@ def load_kernels() -> None:
         decision = decide_step(problem, state, parameters, [result.report], [reduction], True)
         shard = shard.apply_step(sums, parameters.proximal, decision.step)
         state = complete_step(problem, decision, [shard.summary])
-    pass_rows = PassRows(selection, [block], create_table([block], selection, Targets(())))
-    repair, generator = IntegerRepair(0, (0,), (0.0,)), np.random.default_rng(0)
-    choose_dual_changes(problem, repair, pass_rows, duals, generator)
-    space = FeatureSpace((), Threads(2))
-    space.add_blocks({0: block})
-    space.create_table(selection, 2)
-    create_ranked_copies(space.blocks, space.numbering, (), space.threads)
     decode_shard_state(problem, 0, list(map(shard.encode_part, PARTS)))
+
+
+def load_scan_kernel() -> None:
+    """Load only scan_tiles, by calling it without rows."""
+    table, vector, matrix = create_table([], [], Targets(())), np.zeros(0), np.zeros((0, 0))
+    settings = create_row_settings(_create_example()[1])
+    scan = Scan(
+        EVALUATION, settings, table, EMPTY_NUMBERING, EMPTY_NUMBERING, vector, ScanWeights()
+    )
+    sums = ThreadSums(vector, vector, matrix, matrix.astype(np.int64), Limbs(), matrix)
+    scan_tiles(scan, _NO_VISITS, 1.0, create_chunk(table), *create_batch(0), sums)
+
+
+def load_pass_kernel() -> None:
+    """Load only visit_tiles, by calling it without rows."""
+    _, problem = _create_example()
+    terms = 1.0, 1.0, 1.0, problem.scales.sparse, DualRepair(1.0, 0.0, 0.0)
+    settings = PassSettings(create_row_settings(problem), False, False, *terms)
+    rows, duals = PassRows([], [], create_table([], [], Targets(()))), np.zeros(0, np.int64)
+    model = DenseModel(np.zeros(1), np.eye(1), np.zeros(1), 1.0, np.zeros((1, 2)))
+    records = create_records(EMPTY_NUMBERING, EMPTY_NUMBERING, 1, False)
+    generator = np.random.default_rng(0)
+    runner = PassRunner(ONE_THREAD, 1, settings, rows, duals, model, records, generator)
+    runner.change_duals(_NO_VISITS, np.zeros(0))
+
+
+def _create_example() -> tuple[Rows, Problem]:
+    offsets, indices = np.arange(3), np.arange(2, dtype=np.int32)
+    rows = Rows(offsets, indices, offsets, indices + 2, np.full(2, 0.5), np.arange(2.0), np.ones(2))
+    summary = replace(summarize_rows(rows), dense_columns=())
+    objective = Objective("logistic", 0.1, 0.1, True)
+    return rows, create_problem(objective, "anchored", 1e-9, summary, 4, 1)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.runtime.intrinsics import prefetch_element
-from dualgap.runtime.kernels import compile_kernel, compile_subroutine
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import (
     CURVATURE_SUM,
     DUAL_MAGNITUDE,
@@ -166,7 +166,7 @@ def _subtract_exactly(left: float, right: float) -> tuple[float, float]:
     return difference, (difference + rounded_right - left) + (right - rounded_right)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def add_row_sums(
     settings: RowSettings, repair: DualRepair, size: int, batch: Floats, sums: Floats
 ) -> None:
@@ -207,7 +207,7 @@ def add_row_sums(
         sums[index] += sum_elements(batch, _TERMS + index * BATCH_SIZE, size)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def sum_dense_products(
     batch: Floats, field: int, size: int, values: Floats, scales: ProductScales
 ) -> tuple[int, int]:
@@ -220,7 +220,7 @@ def sum_dense_products(
     return high_sum, low_sum
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _transform_nonzeros(transposed: Floats, dense: Floats, size: int, result: Floats) -> None:
     for index in range(size):
         for lane in range(transposed.shape[1]):

@@ -26,7 +26,7 @@ from dualgap.runtime.intrinsics import (
     prefetch_address,
     prevent_unrolling,
 )
-from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel, compile_subroutine
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Integers, Records
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.vectors import (
@@ -201,7 +201,7 @@ def visit_tiles(
     return row_count
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _select_progress(progress: Progress, start: float, length: float) -> Progress:
     shared, shared_increase, private, private_increase = progress
     return Progress(
@@ -212,14 +212,14 @@ def _select_progress(progress: Progress, start: float, length: float) -> Progres
     )
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _match_margins(loss: int, size: int, batch: Floats) -> None:
     for index in range(size):
         dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
         batch[_MATCHING_MARGIN + index] = compute_matching_margin(loss, dual, batch[LABEL + index])
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _add_dense_changes(
     scales: Floats, size: int, batch: Floats, dense: Floats, sums: Integers
 ) -> None:
@@ -234,7 +234,7 @@ def _add_dense_changes(
             sums[limb, column] += total
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _take_steps(
     settings: PassSettings,
     chunk: Chunk,
@@ -304,18 +304,18 @@ def _take_steps(
             _update_records(settings, chunk, start + index, old_dual, change, records, state)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _prefetch_record(records: Any, number: Any) -> None:
     prefetch_address(get_element_address(records, number), True)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _list_entries(chunk: Chunk, kind: int, row: int) -> range:
     ends = chunk.ends
     return range(np.uint64(ends[kind, np.uint64(row)]), np.uint64(ends[kind, np.uint64(row + 1)]))
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _list_groups(chunk: Chunk, row: int) -> range:
     start, stop = (
         chunk.ends[PRIVATE_ENDS, np.uint64(row)],
@@ -324,7 +324,7 @@ def _list_groups(chunk: Chunk, row: int) -> range:
     return range(start // PRIVATE_GROUP_SIZE, stop // PRIVATE_GROUP_SIZE)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _sum_row(
     settings: PassSettings,
     chunk: Chunk,
@@ -379,7 +379,7 @@ def _select_records(records: SparseRecords, state: ThreadState, number: Any) -> 
     return records.slot_records if number >= SHARED else state.private
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _sum_private(records: Records, chunk: Chunk, row: int, progress: float) -> Sums:
     """The same as _add_entry for values of 1 and thresholds of 0, in vectors."""
     margin, fields, numbers = 0.0, create_zeros(np.float32, 4), chunk.private
@@ -396,7 +396,7 @@ def _sum_private(records: Records, chunk: Chunk, row: int, progress: float) -> S
     return margin, fields[_OFFSET] + progress * fields[_SLOPE], np.float64(fields[_GAIN])
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _add_entry(
     sums: Sums, record: Any, settings: PassSettings, value: float, progress: float
 ) -> Sums:
@@ -410,7 +410,7 @@ def _add_entry(
     return sums[0] + margin, sums[1] + value * change, sums[2] + curvature
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _update_records(
     settings: PassSettings,
     chunk: Chunk,
@@ -450,7 +450,7 @@ def _update_records(
             add_element(sums, 2 * index + 1, new[1] - old[1], is_cross_thread and is_slot)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _measure_steps(settings: PassSettings, size: int, batch: Floats, measures: Floats) -> None:
     loss = settings.rows.loss
     for index in range(size):

@@ -33,7 +33,7 @@ from dualgap.runtime.intrinsics import (
     prefetch_to_level_2,
     prevent_unrolling,
 )
-from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel, compile_subroutine
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.local.block_table import (
     DENSE,
     DENSE_FILTER_MASK,
@@ -135,7 +135,7 @@ def list_uncoded_items(
     return start, shared_count, valued_count
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _find_valued_target(table: BlockTable, block: Any, item: int) -> int:
     if item & 1:
         return _find_target(table, item >> 1) if block.has_uncoded_dense else SHARED + (item >> 1)
@@ -143,13 +143,13 @@ def _find_valued_target(table: BlockTable, block: Any, item: int) -> int:
     return _to_int64(table.targets[np.uint64(index)])  # type: ignore[no-any-return]
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _locate_offsets(table: BlockTable, tile: int) -> Any:
     address = table.blocks[np.uint64(tile >> TILE_SHIFT)].address
     return address + HEADER_SIZE + 4 * (tile & TILE_MASK)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _prefetch_tiles(table: BlockTable, visits: Visits, index: int) -> None:
     """Each of the three stages reads what an earlier call has fetched."""
     tiles, last = visits.tiles, len(visits.tiles) - 1
@@ -166,7 +166,7 @@ def _prefetch_tiles(table: BlockTable, visits: Visits, index: int) -> None:
         prefetch_to_level_2(address + first + line)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _copy_tile(table: BlockTable, tile: int, chunk: Chunk) -> tuple[int, int]:
     """Return the address and the end of a private copy, which is empty if the tile is corrupt."""
     block, content = table.blocks[np.uint64(tile >> TILE_SHIFT)], chunk.buffers.content
@@ -181,7 +181,7 @@ def _copy_tile(table: BlockTable, tile: int, chunk: Chunk) -> tuple[int, int]:
     return position, position + 8 * word_count
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: int) -> int:
     """Append the tile's rows to the first rows of chunk. Return their total, or -1."""
     block, index = table.blocks[np.uint64(tile >> TILE_SHIFT)], tile & TILE_MASK
@@ -210,7 +210,7 @@ def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: i
     return _merge_lists(table, starts, exceptions, column_count, mask, size, chunk, first)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _unpack_lists(
     table: BlockTable, block: Any, position: int, end: int, size: int, chunk: Chunk
 ) -> tuple[int, tuple[int, ...], bool]:
@@ -259,7 +259,7 @@ def _unpack_lists(
     return position, starts, bool(union >= SHARED)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _unpack_fields(
     table: BlockTable,
     block: Any,
@@ -310,7 +310,7 @@ def _unpack_fields(
     return column_count if position <= end else -1
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _search_dense_keys(keys: Any, feature: int) -> int:
     low, high = 0, len(keys) - 1
     while low < high:
@@ -319,7 +319,7 @@ def _search_dense_keys(keys: Any, feature: int) -> int:
     return DENSE + (keys[low] & TARGET_MASK) if keys[low] >> 32 == feature else SHARED + feature
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _find_target(table: BlockTable, feature: int) -> int:
     """Return the target of an uncoded feature."""
     if table.dense_filter[np.uint64(feature & DENSE_FILTER_MASK)]:
@@ -327,7 +327,7 @@ def _find_target(table: BlockTable, feature: int) -> int:
     return SHARED + feature
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _append_items(target: int, source: int, count: int) -> tuple[int, int]:
     """Copy count uint32, and up to 16 more. Return the addresses after them."""
     copy_line(target, source)
@@ -338,7 +338,7 @@ def _append_items(target: int, source: int, count: int) -> tuple[int, int]:
     return target + 4 * count, source + 4 * count
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _add_entry(chunk: Chunk, row: int, ends: Any, target: int, value: float) -> Any:
     """Return the three ends after the entry."""
     private, shared, valued = ends
@@ -358,7 +358,7 @@ def _add_entry(chunk: Chunk, row: int, ends: Any, target: int, value: float) -> 
     return private, shared, valued
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _remove_targets(chunk: Chunk, start: int, stop: int) -> int:
     """Move the private items that are no private numbers to the buffer codes, and count them."""
     count = 0
@@ -371,7 +371,7 @@ def _remove_targets(chunk: Chunk, start: int, stop: int) -> int:
     return count
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _merge_lists(
     table: BlockTable,
     starts: tuple[int, ...],

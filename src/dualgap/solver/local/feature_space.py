@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.rows.packed.dictionary import Dictionary
-from dualgap.runtime.kernels import compile_subroutine
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import (
@@ -269,7 +269,7 @@ class FeatureSpace:
         return TableRows(create_table(blocks, selection, self._targets), blocks, selection)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk) -> None:
     """Replace the features of shared entries by ranks, and those of valued entries by slots."""
     row_count, kind = chunk.status[ROW_COUNT], chunk.status[SHARED_KIND]
@@ -282,7 +282,7 @@ def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk) -> None:
     chunk.status[HAS_UNKNOWN_FEATURE] |= not is_known
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _replace_targets(numbering: Numbering, items: Indices, count: int, base: int) -> bool:
     """Replace each SHARED + feature by base + its rank. Return whether each has one."""
     max_rank = -1

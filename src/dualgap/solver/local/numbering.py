@@ -21,7 +21,7 @@ from dualgap.runtime.intrinsics import (
     prefetch_to_level_2,
     set_bits,
 )
-from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Indices, Integers, allocate_aligned
 from dualgap.solver.kernels.threads import Threads
 
@@ -130,14 +130,14 @@ def move_rows(array: NDArray[Any], old: Numbering, new: Numbering, threads: Thre
     return moved
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _locate_word(numbering: Numbering, feature: int) -> Any:
     if numbering.hash_shift:
         return np.uint64(feature) * _MULTIPLIER >> np.uint64(numbering.hash_shift)
     return np.uint64(min(feature >> 5, len(numbering.words) - 1))
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _probe_table(numbering: Numbering, feature: int) -> Any:
     index, words = _locate_word(numbering, feature), numbering.words
     while (words[index] & _LOW_MASK != feature + 1) & (words[index] != 0):
@@ -145,13 +145,13 @@ def _probe_table(numbering: Numbering, feature: int) -> Any:
     return index
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def prefetch_word(numbering: Numbering, feature: Any) -> None:
     index = np.int64(_locate_word(numbering, feature + 0))
     prefetch_to_level_2(get_array_address(numbering.words) + 8 * index)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def find_rank(numbering: Numbering, feature: Any) -> int:
     if numbering.hash_shift:
         word = numbering.words[_probe_table(numbering, feature + 0)]

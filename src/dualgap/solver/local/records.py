@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from dualgap.runtime.kernels import compile_inline_subroutine
+from dualgap.runtime.kernels import compile_inline_kernel
 from dualgap.solver.kernels.arrays import Integers, Records, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.local.numbering import Numbering
@@ -65,12 +65,12 @@ def create_records(
     )
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _round_to_bfloat(value: float) -> int:
     return int(np.float32(value).view(np.uint32)) + 0x8000 >> 16
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def store_record(wide: Records, compact: Records, number: Any, terms: tuple[float, ...]) -> bool:
     """Store the weight, threshold, slope, offset and gain in the array that is not empty.
 

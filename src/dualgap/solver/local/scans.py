@@ -14,7 +14,7 @@ from dualgap.runtime.intrinsics import (
     prefetch_address,
     prefetch_to_level_2,
 )
-from dualgap.runtime.kernels import compile_inline_subroutine, compile_kernel, compile_subroutine
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import add_factor_rows
 from dualgap.solver.kernels.arrays import Floats, Integers, Singles
@@ -180,14 +180,14 @@ def scan_tiles(
                     _add_statistics(scan, chunk, start, size, sign, batch, dense, sums)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _get_entries(chunk: Chunk, kind: int, row: int, row_count: int) -> tuple[Any, Any]:
     """Return the range of the items of row_count rows in a list."""
     ends = chunk.ends
     return np.uint64(ends[kind, np.uint64(row)]), np.uint64(ends[kind, np.uint64(row + row_count)])
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _prefetch_row(array: Any, index: Any) -> None:
     address = get_array_address(array) + array.strides[0] * index
     prefetch_to_level_2(address)
@@ -195,7 +195,7 @@ def _prefetch_row(array: Any, index: Any) -> None:
         prefetch_to_level_2(address + array.strides[0] - 1)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _prefetch_group(chunk: Chunk, entry: Any, private: Any, cursor: Any, shared: Any) -> Any:
     """Prefetch a later group of private entries, and the shared entry at cursor, which advances.
 
@@ -210,7 +210,7 @@ def _prefetch_group(chunk: Chunk, entry: Any, private: Any, cursor: Any, shared:
     return index + np.uint64(1), stop
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _finish_prefetches(
     chunk: Chunk, start: int, size: int, cursor: Any, shared: Any, slots: Any
 ) -> None:
@@ -221,7 +221,7 @@ def _finish_prefetches(
             _prefetch_row(slots, chunk.valued[entry] - SHARED)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _sum_private_group(chunk: Chunk, entry: Any, weights: Floats) -> float:
     numbers = chunk.private
     pair: float = weights[numbers[entry]] + weights[numbers[entry + np.uint64(1)]]
@@ -229,14 +229,14 @@ def _sum_private_group(chunk: Chunk, entry: Any, weights: Floats) -> float:
     return pair + other
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _get_groups(chunk: Chunk, row: int) -> tuple[Any, Any, Any]:
     """Return the range of the first entries of a row's private groups."""
     first, stop = _get_entries(chunk, PRIVATE_ENDS, row, 1)
     return first, stop, np.uint64(PRIVATE_GROUP_SIZE)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _add_margins(
     weights: ScanWeights, shared: Any, chunk: Chunk, start: int, size: int, batch: Floats
 ) -> None:
@@ -260,7 +260,7 @@ def _add_margins(
         batch[MARGIN + index] += margin
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _store_columns(chunk: Chunk, start: int, size: int, batch: Floats, columns: Floats) -> None:
     for index in range(size):
         position = np.uint64(chunk.positions[np.uint64(start + index)])
@@ -268,7 +268,7 @@ def _store_columns(chunk: Chunk, start: int, size: int, batch: Floats, columns: 
         columns[2, position] = batch[WEIGHT + index]
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _compute_slacks(loss: int, size: int, batch: Floats) -> None:
     for index in range(size):
         dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
@@ -287,7 +287,7 @@ def _add_weighted_rows(batch: Floats, field: int, size: int, dense: Floats, fact
     add_factor_rows(factor, dense, size)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _measure_terms(
     chunk: Chunk, start: int, size: int, sign: float, batch: Floats, terms: Floats
 ) -> None:
@@ -307,7 +307,7 @@ def _measure_terms(
     terms[MAX_SQUARE] = max(terms[MAX_SQUARE], -sign * max_square)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _add_squares(
     scan: Scan, chunk: Chunk, start: int, size: int, sign: float, batch: Floats, private: Floats
 ) -> None:
@@ -331,7 +331,7 @@ def _add_squares(
                 scan.slot_squares[np.uint64(target - SHARED)] += square
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _add_statistics(
     scan: Scan,
     chunk: Chunk,
@@ -360,7 +360,7 @@ def _add_statistics(
     _add_valued_sums(scan, chunk, start, size, batch, sums.limbs.valued)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _start_duals(
     settings: RowSettings, statistics: StatisticsSettings, sign: float, size: int, batch: Floats
 ) -> None:
@@ -382,7 +382,7 @@ def _start_duals(
         batch[_COEFFICIENTS + SQUARE_CHANNEL * BATCH_SIZE + index] = sign * (upper - lower)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _add_private_sums(
     chunk: Chunk, start: int, size: int, batch: Floats, private: Integers, shared: Limbs
 ) -> None:
@@ -400,7 +400,7 @@ def _add_private_sums(
     _finish_prefetches(chunk, start, size, cursor, shared.binary, shared.valued)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _add_shared_sums(
     chunk: Chunk, start: int, size: int, batch: Floats, shared: Integers, is_cross_thread: bool
 ) -> None:
@@ -420,7 +420,7 @@ def _add_shared_sums(
                 add_element(shared, first_limb + LOWER_CHANNEL, lower, is_cross_thread)
 
 
-@compile_inline_subroutine
+@compile_inline_kernel
 def _get_coefficients(batch: Floats, index: int) -> tuple[Any, Any, Any]:
     return (
         np.int64(batch[_COEFFICIENTS + DUAL_CHANNEL * BATCH_SIZE + index]),
@@ -429,7 +429,7 @@ def _get_coefficients(batch: Floats, index: int) -> tuple[Any, Any, Any]:
     )
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _add_valued_sums(
     scan: Scan, chunk: Chunk, start: int, size: int, batch: Floats, private: Integers
 ) -> None:
@@ -455,7 +455,7 @@ def _add_valued_sums(
                     add_element(sums, first_limb + 2 * channel + 1, low, is_cross_thread)
 
 
-@compile_subroutine
+@compile_kernel(_nrt=False)
 def _add_dense_sums(
     scales: Floats, size: int, batch: Floats, dense: Floats, dense_sums: Integers
 ) -> None:

@@ -1,0 +1,55 @@
+"""Compiles the two largest kernels in parallel with the others.
+
+`python -m dualgap.cluster.compiler_process [KERNEL]` compiles one of them, or else all kernels.
+The processes share only the kernel cache, so the failure of one costs time and nothing else.
+"""
+
+import os
+import subprocess
+import sys
+from typing import Any
+
+from numba.core import event
+
+from dualgap.cluster.child_processes import ChildProcess, start_module
+from dualgap.cluster.memory_limit import read_memory_limit
+from dualgap.cluster.process_setup import exclude_unused_modules, freeze_new_objects
+from dualgap.runtime.parallel import count_cores
+from dualgap.solver import warmup
+
+MODULE_NAME = "dualgap.cluster.compiler_process"
+KERNEL_LOADERS = {"scan": warmup.load_scan_kernel, "pass": warmup.load_pass_kernel}
+# Each of the three processes takes up to 0.4 GB.
+MIN_MEMORY_BYTES = 2 * 2**30
+
+
+class _CompilerStarter(event.Listener):  # type: ignore[misc]
+    """Starts the processes when a kernel is not in the cache."""
+
+    def __init__(self) -> None:
+        self.processes: list[ChildProcess] = []
+
+    def on_start(self, _: Any) -> None:
+        if not self.processes and count_cores() > 1 and read_memory_limit() >= MIN_MEMORY_BYTES:
+            streams = subprocess.DEVNULL, subprocess.DEVNULL, None
+            for name in KERNEL_LOADERS:
+                self.processes.append(start_module(MODULE_NAME, [name], streams, is_detached=True))
+
+    def on_end(self, _: Any) -> None:
+        pass
+
+
+def load_kernels_in_parallel() -> None:
+    """Like warmup.load_kernels. With a complete cache, it starts no process."""
+    with event.install_listener("numba:compile", starter := _CompilerStarter()):
+        warmup.load_block_kernels()
+    for process in starter.processes:
+        process.wait()
+    warmup.load_round_kernels()
+
+
+if __name__ == "__main__":
+    exclude_unused_modules()
+    with freeze_new_objects():
+        (KERNEL_LOADERS[sys.argv[1]] if sys.argv[1:] else load_kernels_in_parallel)()
+    os._exit(0)
