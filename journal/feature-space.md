@@ -3,7 +3,17 @@
 Section 5 of [packed-blocks-format.md](packed-blocks-format.md) has the design. This file records where the built `FeatureSpace`, the scans, `audit` and `evaluate --dataset`
 differ from it, and what each change gained. [row-pass.md](row-pass.md) has the decoder and the pass.
 
-[docs/performance.md](../docs/performance.md) has the figures against 0.3.0, from `benchmarks.row_stages`.
+## Results
+
+[docs/performance.md](../docs/performance.md#one-worker) has the figures against 0.3.0, on an AMD EPYC machine. **Every aim is missed, and both scans are slower than in 0.3.0.**
+
+| | Load | Statistics | Evaluation | `audit --on-workers` | `evaluate --dataset` | Bytes per row above an idle worker |
+|---|---|---|---|---|---|---|
+| Aim | 15 times faster | 1.8 | 1.5 | 5 | 5 | 109, at 1.29 features per row |
+| Measured | 10.2 | 0.56 | 0.46 | 1.8 | 2.9 | 144, against 302 |
+
+The attempts below ran on an overloaded Intel machine, where the statistics were only 1.2 to 1.3 times slower than those of 0.3.0. The AMD runs were not profiled. Two likely causes are untested:
+the statistics now touch the new pages of their limbs, which 0.3.0 did in its load, and an evaluation decodes the model into an array of its own, where 0.3.0 read the records that it had prepared for the next pass.
 
 ## What differs from the design
 
