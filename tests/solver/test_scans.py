@@ -98,9 +98,7 @@ def check_square_sums(table, space, square_sums, keys):
         sums = square_sums.shared[:-1].astype(float)
         special = square_sums.get_special_sums(locations, is_spread)
         sums[locations.special_indices] = special.features
-        # Threads lose a few additions.
-        assert np.isclose(sums, expected[features], 1e-4, 1e-4).mean() > 0.995
-        assert sums.sum() == pytest.approx(expected.sum(), rel=1e-2)
+        np.testing.assert_allclose(sums, expected[features], 1e-4, 1e-4)
     assert square_sums.weight_sum == pytest.approx(row_weights.sum())
 
 

@@ -172,13 +172,6 @@ copy_line: Callable[[Any, Any], None] = _define_binary(
         builder, target, build_load(builder, source, ir.VectorType(INT64, 8))
     ),
 )
-# fill_bytes(address, byte) stores 16 copies of a uint8.
-fill_bytes: Callable[[Any, Any], None] = _define_binary(
-    types.void(types.int64, types.uint8),
-    lambda builder, address, byte: build_store(
-        builder, address, build_broadcast(builder, byte, 16)
-    ),
-)
 
 
 @compile_inline_kernel

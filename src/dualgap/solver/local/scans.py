@@ -107,7 +107,6 @@ class Limbs(NamedTuple):
 class Scan(NamedTuple):
     """What all threads have in common. The row sums are for the duals after repair.
 
-    Threads add to the square sums without atomics: a lost addition only shortens some steps.
     columns receives the margin, the label and the weight of each row.
     """
 
@@ -312,6 +311,7 @@ def _add_squares(
     scan: Scan, chunk: Chunk, start: int, size: int, sign: float, batch: Floats, private: Floats
 ) -> None:
     cursor, binary = _get_entries(chunk, SHARED_ENDS, start, size), private[0]
+    is_cross_thread = scan.settings.is_cross_thread
     for index in range(size):
         weight = sign * batch[WEIGHT + index]
         for entry in range(*_get_groups(chunk, start + index)):
@@ -322,13 +322,13 @@ def _add_squares(
     for index in range(size):
         weight = sign * batch[WEIGHT + index]
         for entry in range(*_get_entries(chunk, SHARED_ENDS, start + index, 1)):
-            scan.squares[chunk.shared[entry]] += np.float32(weight)
+            add_element(scan.squares, chunk.shared[entry], weight, is_cross_thread)
         for entry in range(*_get_entries(chunk, VALUED_ENDS, start + index, 1)):
             target, square = chunk.valued[entry], weight * chunk.values[entry] ** 2
             if target < SHARED:
                 private[1, target] += square
             else:
-                scan.slot_squares[np.uint64(target - SHARED)] += square
+                add_element(scan.slot_squares, target - SHARED, square, is_cross_thread)
 
 
 @compile_inline_kernel
