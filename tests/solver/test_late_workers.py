@@ -1,10 +1,12 @@
-"""The dense block's metric of a warm start, when a worker is late in the pass that resets it."""
+"""The dense block's metric of a warm start, when a worker is late or has many rows."""
 
 import numpy as np
+import pytest
 
 from benchmarks.simulation import count_rounds, create_job, generate_partitions
 from dualgap.model.objective import Objective
 from dualgap.solver.dense.block import decode_matrix
+from dualgap.solver.local import worker_solver
 from dualgap.synthetic.generator import GeneratorSettings
 
 
@@ -23,3 +25,26 @@ def test_very_slow_worker_estimates_its_part_of_the_metric():
         assert count_rounds(job, 20) < 20
     assert not np.array_equal(*factors)
     np.testing.assert_allclose(*factors, rtol=0.2)
+
+
+@pytest.mark.parametrize("has_large_values", [False, True])
+def test_worker_with_many_rows_estimates_the_metric_unless_values_are_large(
+    monkeypatch, has_large_values
+):
+    options = {"has_counter_column": True} if has_large_values else {"schema": "criteo"}
+    partitions = generate_partitions(GeneratorSettings(160_000, 2000, 48, **options))
+    objective = Objective("logistic", 0.0, 1e-4, True)
+    previous = create_job(dict(enumerate(partitions[:-1])), objective, 2)
+    count_rounds(previous, 50)
+    monkeypatch.setattr(worker_solver, "_METRIC_BLOCK_COUNT", 4)
+    factors, round_counts = [], []
+    for row_count in 160_000, 16_000:
+        monkeypatch.setattr(worker_solver, "_METRIC_ROW_COUNT", row_count)
+        job = create_job(dict(enumerate(partitions[1:], 1)), objective, 2, previous=previous)
+        job.run_round()
+        assert job.run_round().parameters.resets_metric
+        factors.append(np.linalg.norm(decode_matrix(job.head.state.dense.factor), axis=0))
+        round_counts.append(count_rounds(job, 20))
+    assert np.allclose(*factors, rtol=1e-9) == has_large_values
+    np.testing.assert_allclose(*factors, rtol=0.2)
+    assert round_counts[1] <= round_counts[0] < 20

@@ -5,7 +5,7 @@ import pytest
 
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local import feature_space, pass_runner
+from dualgap.solver.local import feature_space, pass_runner, ranked_copies
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock, pack_rows
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.ranked_copies import create_ranked_copies
@@ -24,6 +24,7 @@ def has_ranks(monkeypatch):
         return visit_tiles(settings, table, *arguments)
 
     monkeypatch.setattr(feature_space, "_MIN_UNCACHED_BYTE_COUNT", 0)
+    monkeypatch.setattr(ranked_copies, "_GROUP_BYTE_COUNT", 2**16)
     monkeypatch.setattr(pass_runner, "visit_tiles", record_call)
     return flags
 

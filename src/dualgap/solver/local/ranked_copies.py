@@ -6,6 +6,8 @@ never exceeds its feature, so every array keeps its width.
 
 import copy
 from collections.abc import Mapping, Sequence
+from itertools import pairwise, starmap
+from operator import attrgetter
 
 import numpy as np
 
@@ -19,7 +21,7 @@ from dualgap.rows.packed.arrays import (
 from dualgap.rows.packed.layout import HEADER_SIZE, MAX_WIDTH, TILE_ROW_COUNT, UNCODED
 from dualgap.runtime.intrinsics import create_pointer, get_array_address, load_word, store_word
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Bytes, Indices, Integers
+from dualgap.solver.kernels.arrays import Bytes, Indices, Integers, Records
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import PackedBlock
 from dualgap.solver.local.numbering import Numbering, find_feature_ranks, replace_by_ranks
@@ -27,6 +29,16 @@ from dualgap.storage.file_maps import find_map
 
 # The columns of an array with a row for each tile. They are addresses, and a number of items.
 _TILE_START, _TILE_END, _ARRAY_START, _ITEM_COUNT = range(4)
+_HEADER_FIELDS = [
+    ("byte_count", "i8"),
+    ("row_count", "i8"),
+    ("nonzero_count", "i8"),
+    ("seed", "u8"),
+]
+_SOURCE_TYPE = np.dtype([("address", "i8"), *_HEADER_FIELDS])
+_get_source_fields = attrgetter("address", *(f"header.{name}" for name, _ in _HEADER_FIELDS))
+# A kernel call copies about this much. With a call for each block, threads wait for the GIL.
+_GROUP_BYTE_COUNT = 2**23
 
 
 def create_ranked_copies(
@@ -40,33 +52,52 @@ def create_ranked_copies(
     The pages of the mapped originals are released.
     """
 
-    def copy_block(thread: int, item: tuple[PackedBlock, Bytes]) -> PackedBlock | None:
-        (block, content), header = item, item[0].header
-        content[: header.byte_count] = np.frombuffer(block.content, np.uint8)
-        if file := find_map(block.content):
+    def copy_group(rows: slice) -> bool:
+        is_copied = _copy_blocks(sources[rows], starts[rows], memory, numbering, dense_ranks)
+        for file in filter(None, {find_map(blocks[key].content) for key in keys[rows]}):
             file.unmap_pages()
-        tiles, seed = np.empty((header.tile_count, 4), np.int64), np.uint64(header.seed)
-        count = _list_features(content, seed, header.row_count, tiles, features[thread])
-        if count < 0 or not replace_by_ranks(numbering, features[thread], count):
-            return None
-        if len(dense_ranks) and np.isin(features[thread][:count], dense_ranks).any():
-            return None
-        _store_ranks(seed, tiles, features[thread])
-        result = copy.copy(block)
-        result.content, result.address = content[: header.byte_count].data, content.ctypes.data
-        result.has_ranks = True
-        return result
+        return is_copied
 
     dense_ranks = find_feature_ranks(numbering, np.array(dense_features))
     dense_ranks = dense_ranks[dense_ranks < numbering.feature_count]
-    # One allocation gets huge pages.
-    ends = np.cumsum([block.header.byte_count + BUFFER_PADDING for block in blocks.values()])
-    items = zip(blocks.values(), np.split(np.empty(ends[-1], np.uint8), ends), strict=False)
-    capacity = max(block.header.nonzero_count for block in blocks.values()) + BUFFER_PADDING
-    features = [np.empty(capacity, np.uint32) for _ in range(threads.count)]
-    results = zip(blocks, threads.deal_items(copy_block, items, len(blocks)), strict=True)
-    copies = {key: block for key, block in results if block}
-    return copies if len(copies) == len(blocks) else {}
+    # The blocks of a file are then consecutive, so its pages are mapped only once.
+    keys = sorted(blocks, key=lambda key: blocks[key].address)
+    sources = np.array([_get_source_fields(blocks[key]) for key in keys], _SOURCE_TYPE)
+    starts = np.cumsum(np.append(0, sources["byte_count"] + BUFFER_PADDING))
+    memory = np.empty(starts[-1], np.uint8)  # One allocation gets huge pages.
+    firsts = np.flatnonzero(np.diff(starts[:-1] // _GROUP_BYTE_COUNT, prepend=-1)).tolist()
+    if not all(threads.map_items(copy_group, starmap(slice, pairwise([*firsts, len(keys)])))):
+        return {}
+    copies, content, address = {}, memory.data, memory.ctypes.data
+    for key, start in zip(keys, starts.tolist(), strict=False):
+        copies[key] = block = copy.copy(blocks[key])
+        block.content = content[start : start + block.header.byte_count]
+        block.address, block.has_ranks = address + start, True
+    return copies
+
+
+@compile_kernel()
+def _copy_blocks(
+    sources: Records, starts: Integers, memory: Bytes, numbering: Numbering, dense_ranks: Indices
+) -> bool:
+    for index in range(len(sources)):
+        source = sources[index]
+        content = memory[starts[index] : starts[index] + source.byte_count + BUFFER_PADDING]
+        words = create_pointer(source.address, np.uint64)
+        targets = create_pointer(get_array_address(content), np.uint64)
+        for word in range(source.byte_count >> 3):
+            targets[word] = words[word]
+        tiles = np.empty((-(-source.row_count // TILE_ROW_COUNT), 4), np.int64)
+        features = np.empty(source.nonzero_count + BUFFER_PADDING, np.uint32)
+        count = _list_features(content, source.seed, source.row_count, tiles, features)
+        if count < 0 or not replace_by_ranks(numbering, features, count):
+            return False
+        for rank in dense_ranks:
+            for entry in range(count):
+                if features[entry] == rank:
+                    return False
+        _store_ranks(source.seed, tiles, features)
+    return True
 
 
 @compile_kernel()

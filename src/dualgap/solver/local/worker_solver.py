@@ -36,6 +36,8 @@ _MIN_THREAD_ROW_COUNT = 4096
 _MAX_UNCOPIED_PASS_COUNT = 2
 # Statistics of less than this fraction of the rows number their features separately.
 _MAX_SMALL_SCAN_FRACTION = 0.25
+# A sample for a new metric has at least this many rows, and this many blocks.
+_METRIC_ROW_COUNT, _METRIC_BLOCK_COUNT = 2**21, 256
 
 
 class StepInput(NamedTuple):
@@ -252,12 +254,16 @@ class WorkerSolver:
         """A late worker estimates it from the fraction of its blocks that it has time for.
 
         A new metric lasts for the job, so only a very slow worker estimates that, and none if the
-        tolerances of the certificate follow from it.
+        tolerances of the certificate follow from it. Without large values, which a sample could
+        miss, a worker with many rows always estimates it.
         """
-        resets_metric = step.parameters.resets_metric
-        if resets_metric and (progress > 0.5 or step.problem.solution_norms is not None):
+        resets_metric, is_exact = step.parameters.resets_metric, bool(step.problem.solution_norms)
+        if resets_metric and (progress > 0.5 or is_exact):
             progress = 1.0
         count = math.ceil(progress * len(step.selection))
+        if resets_metric and not (is_exact or step.problem.has_large_values):
+            sufficient_count = len(step.selection) * _METRIC_ROW_COUNT // len(duals)
+            count = min(count, max(_METRIC_BLOCK_COUNT, sufficient_count))
         sample = [step.selection[index * len(step.selection) // count] for index in range(count)]
         scanner = self._create_scanner(step._replace(selection=sample), False)
         scale = math.sqrt(len(duals) / max(1, scanner.table.first_rows[-1]))
