@@ -2,7 +2,12 @@ import numpy as np
 import pytest
 
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.compact_duals import compact_duals, concatenate_duals, expand_duals
+from dualgap.solver.local.compact_duals import (
+    compact_duals,
+    concatenate_duals,
+    concatenate_ranges,
+    expand_duals,
+)
 from dualgap.solver.local.scans import UNSET_DUAL
 
 
@@ -36,3 +41,11 @@ def test_slices_and_concatenations_equal_those_of_arrays():
         *np.sort(generator.integers(0, 1_200_000, (50, 2))),
     ]:
         assert np.array_equal(compact[start:stop], expected[start:stop])
+
+
+def test_only_adjacent_ranges_of_one_array_are_merged():
+    first, second = np.arange(100), np.arange(100, 200)
+    ranges = [(first, 0, 10), (first, 10, 30), (first, 40, 50), (second, 50, 60), (second, 60, 61)]
+    compact = concatenate_ranges(ranges)
+    assert np.array_equal(compact, [*range(30), *range(40, 50), *range(150, 161)])
+    assert len(compact.pieces) == 3

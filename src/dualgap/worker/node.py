@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import math
+import operator
 from collections.abc import Callable
 from functools import partial
 
@@ -62,7 +63,8 @@ class Worker:
         self._context = context
         self._disk = cache_disk
         self._link = LeaderLink(context, "worker", self._get_load, None, self._get_block_keys)
-        self._is_stopping = False
+        self._is_stopping, self._block_keys = False, b""
+        self._key_sources: tuple[object, object] = None, None
         self.blobs = self._link.blobs
         self._block_cache = BlockCache(cache_disk, self.blobs, caches_blocks)
         capacity = self._block_cache.get_capacity()
@@ -137,8 +139,12 @@ class Worker:
         return NodeLoad(free_byte_count, is_stopping=self._is_stopping)
 
     def _get_block_keys(self) -> bytes:
-        keys = {*self._block_cache.list_keys(), *self._store.blocks}
-        return np.sort(np.fromiter(keys, np.uint64, len(keys))).tobytes()
+        """Both sources are only ever replaced, so the result holds until then."""
+        sources = self._block_cache.list_keys(), self._store.blocks
+        if not all(map(operator.is_, sources, self._key_sources)):
+            keys, self._key_sources = set[int]().union(*sources), sources
+            self._block_keys = np.sort(np.fromiter(keys, np.uint64, len(keys))).tobytes()
+        return self._block_keys
 
     async def _start_load(self) -> float:
         # The request can overtake the reply to this process's first heartbeat.

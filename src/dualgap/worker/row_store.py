@@ -19,7 +19,8 @@ from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.compact_duals import (
     AnyDuals,
     CompactDuals,
-    concatenate_duals,
+    DualRange,
+    concatenate_ranges,
     create_piece,
 )
 from dualgap.solver.local.scans import UNSET_DUAL
@@ -217,18 +218,18 @@ class RowStore:
             case [(_, [part])] if part.keys == selected.keys:
                 return part.values
         await self.load_duals(groups, blocks)
-        duals: dict[int, AnyDuals] = {}
+        ranges: dict[int, DualRange] = {}
         for group in groups:
             held = {
-                key: part.values[start:stop]
+                key: (part.values, start, stop)
                 for part in self._duals.get(group.state, ())
                 for key, (start, stop) in zip(part.keys, pairwise(part.starts), strict=True)
             }
             for block in map(blocks.__getitem__, group.block_ids):
-                duals[block.block_id] = (
-                    held[block.key] if group.chain else unset[: block.reference.row_count]
+                ranges[block.block_id] = (
+                    held[block.key] if group.chain else (unset, 0, block.reference.row_count)
                 )
-        return concatenate_duals([duals[block_id] for block_id in selected.block_ids])
+        return concatenate_ranges(map(ranges.__getitem__, selected.block_ids))
 
     def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
         self._duals.setdefault(state, []).append(duals)

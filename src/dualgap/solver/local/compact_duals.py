@@ -53,11 +53,22 @@ class CompactDuals:
 
 
 AnyDuals = Integers | CompactDuals
+# Some duals, and a start and a stop in them.
+DualRange = tuple[AnyDuals, int, int]
 
 
 def concatenate_duals(parts: Sequence[AnyDuals]) -> CompactDuals:
     lists = (part.pieces if isinstance(part, CompactDuals) else [Piece(part)] for part in parts)
     return CompactDuals(piece for pieces in lists for piece in pieces)
+
+
+def concatenate_ranges(ranges: Iterable[DualRange]) -> CompactDuals:
+    """Adjacent ranges are merged, because each piece costs every later use a Python step."""
+    merged: list[DualRange] = []
+    for duals, start, stop in ranges:
+        is_adjacent = merged and merged[-1][0] is duals and merged[-1][2] == start
+        merged.append((duals, merged.pop()[1] if is_adjacent else start, stop))
+    return concatenate_duals([duals[start:stop] for duals, start, stop in merged])
 
 
 def compact_duals(duals: AnyDuals, threads: Threads) -> CompactDuals:
