@@ -17,6 +17,7 @@ from dualgap.solver.kernels.fixed_point import EPSILON, choose_product_scales, s
 from dualgap.solver.kernels.limb_tables import MISSING, LimbTable, TableSum
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.method import losses
+from dualgap.solver.method.frequent_columns import find_frequent_ranks
 
 
 @pytest.fixture
@@ -33,6 +34,8 @@ def random():
         [2**63 - 1, -(2**63), -1],
         [3 << 40, -5 << 41, 0],
         range(-9000, 9000),
+        [-64, 63] * 40 + [64] + [1] * 70 + [-65] + [0] * 40 + [-(2**63)] + [5] * 31,
+        [-64 << 9, 63 << 9] * 32,
     ],
 )
 def test_integers_survive_encoding(values):
@@ -45,6 +48,15 @@ def test_integers_with_a_wrong_count_are_refused(count):
     content = codecs.encode_integers(np.array([1, 1000, -7]))
     with pytest.raises(InvalidInputError):
         codecs.decode_integers(count.to_bytes(8, "little") + content[8:])
+
+
+@pytest.mark.parametrize("length", [0, 5, 6, 100, 10_000])
+def test_frequent_columns_are_the_largest_with_ties_in_order(random, length):
+    scales = np.array([random.integers(1, 300, length), 2 ** random.integers(0, 3, length)])
+    expected = sorted(
+        sorted(range(length), key=lambda rank: -scales[0, rank] / scales[1, rank])[:5]
+    )
+    assert find_frequent_ranks(scales.astype(np.float32), 5).tolist() == expected
 
 
 def test_truncated_integers_are_refused():

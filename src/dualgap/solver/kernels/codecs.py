@@ -15,6 +15,8 @@ from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Bytes, Indices, Integers
 
 _MAX_VARINT_SIZE = 10
+# This many consecutive varints of one byte are converted by vector instructions.
+_RUN_LENGTH = 32
 _COUNT = struct.Struct("<Q")
 
 
@@ -39,7 +41,16 @@ def encode_indices(indices: Indices) -> bytes:
 
 
 def decode_indices(buffer: Buffer) -> Indices:
-    return np.cumsum(decode_integers(buffer)).astype(np.uint32)
+    return accumulate_values(decode_integers(buffer).astype(np.uint32))
+
+
+@compile_kernel()
+def accumulate_values(values: Indices) -> Indices:
+    """np.cumsum takes five times as long."""
+    total = 0
+    for index in range(len(values)):
+        values[index] = total = total + values[index]
+    return values
 
 
 @compile_kernel(forceinline=True)
@@ -76,15 +87,35 @@ def _write_integers(output: Bytes, values: Integers) -> int:
         union |= values[index]
     shift = count_trailing_zeros(union) & 63
     cursor = _write_varint(output, 0, shift)
-    for index in range(len(values)):
-        cursor = _write_varint(output, cursor, values[index] >> shift)
+    for start in range(0, len(values), _RUN_LENGTH):
+        count, union = min(_RUN_LENGTH, len(values) - start), 0
+        if count == _RUN_LENGTH:
+            for index in range(_RUN_LENGTH):
+                value = values[np.uint64(start + index)] >> shift
+                output[np.uint64(cursor + index)] = code = (value << 1) ^ (value >> 63)
+                union |= code
+            if 0 <= union < 128:
+                cursor += count
+                continue
+        for index in range(start, start + count):
+            cursor = _write_varint(output, cursor, values[np.uint64(index)] >> shift)
     return cursor
 
 
 @compile_kernel()
 def _read_integers(content: Bytes, values: Integers) -> int:
     shift, cursor = _read_varint(content, 0)
-    for index in range(len(values)):
-        value, cursor = _read_varint(content, cursor)
-        values[index] = value << (shift & 63)
+    for start in range(0, len(values), _RUN_LENGTH):
+        count, union = min(_RUN_LENGTH, len(values) - start), np.int64(0)
+        if min(count, len(content) - cursor) == _RUN_LENGTH:
+            for index in range(_RUN_LENGTH):
+                code = np.int64(content[np.uint64(cursor + index)])
+                values[np.uint64(start + index)] = ((code >> 1) ^ -(code & 1)) << (shift & 63)
+                union |= code
+            if union < 128:
+                cursor += count
+                continue
+        for index in range(start, start + count):
+            value, cursor = _read_varint(content, cursor)
+            values[np.uint64(index)] = value << (shift & 63)
     return cursor

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Indices, Integers, Singles
+from dualgap.solver.kernels.codecs import accumulate_values
 from dualgap.solver.kernels.limb_tables import encode_tables, gather_table
 from dualgap.solver.local.feature_space import FeatureSpace, Locations
 from dualgap.solver.local.numbering import Numbering, find_feature_ranks, map_ranges
@@ -67,7 +68,7 @@ def _encode_gaps(values: Indices) -> NDArray[Any]:
 
 
 def _decode_gaps(gaps: NDArray[Any]) -> Indices:
-    return _accumulate_values(gaps.astype(np.uint32))
+    return accumulate_values(gaps.astype(np.uint32))
 
 
 def encode_statistics(space: FeatureSpace, limbs: Limbs, shard_count: int) -> list[bytes]:
@@ -106,12 +107,3 @@ def _group_features(features: Indices, shard_count: int) -> tuple[Indices, Integ
         grouped[offsets[shard]] = feature
         offsets[shard] += 1
     return grouped, offsets
-
-
-@compile_kernel()
-def _accumulate_values(values: Indices) -> Indices:
-    """np.cumsum takes five times as long."""
-    total = 0
-    for index in range(len(values)):
-        values[index] = total = total + values[index]
-    return values

@@ -4,6 +4,8 @@ A feedback vector is in units of v. It has equally many elements for each shard,
 are 0 if the shard has fewer columns, and then one for each column of the dense block.
 """
 
+import math
+
 import numpy as np
 
 from dualgap.runtime.kernels import compile_kernel
@@ -28,11 +30,14 @@ def find_frequent_ranks(scales: Singles, count: int) -> Integers:
 
     Workers and servers must agree on them, so equal values are taken in the order of their ranks.
     """
-    frequencies = scales[0] / scales[1].astype(np.float64)
-    if len(frequencies) <= count:
-        return np.arange(len(frequencies))
-    candidates = np.flatnonzero(frequencies >= np.partition(frequencies, -count)[-count])
-    return np.sort(candidates[np.argsort(-frequencies[candidates], kind="stable")[:count]])
+    if scales.shape[1] <= count:
+        return np.arange(scales.shape[1])
+    # The count-th largest value of a sample is a lower bound.
+    sample = scales[:, :: max(1, math.isqrt(scales.shape[1] // count) // 2)]
+    limit = np.partition(sample[0] / sample[1].astype(np.float64), -count)[-count]
+    candidates = np.flatnonzero(np.divide(*scales, dtype=np.float64) >= limit)
+    frequencies = scales[0, candidates] / scales[1, candidates].astype(np.float64)
+    return np.sort(candidates[np.argsort(-frequencies, kind="stable")[:count]])
 
 
 def select_columns(model: ShardModel, ranks: Integers) -> ShardModel:
