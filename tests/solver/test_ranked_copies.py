@@ -45,7 +45,7 @@ def test_sums_are_exact_while_threads_share_coded_features_and_blocks_move(has_r
     data = create_data("logistic", ["weights"], row_count=40_000, column_count=5000)
     job, flags = Job(data, "logistic", worker_count=2, thread_count=4, gap=1e-12), []
     job.run_round()
-    for number in range(5):
+    for number in range(7):
         if number == 1:
             first, second = job.assignment
             job.assign_blocks([first[1:], [*second, first[0]]])
@@ -53,7 +53,7 @@ def test_sums_are_exact_while_threads_share_coded_features_and_blocks_move(has_r
         Reference(job).check_sums(job.head)
         flags += set(has_ranks)
         has_ranks.clear()
-    assert flags == [True, False, False, True, True]
+    assert flags == [True, False, False, False, False, True, True]
 
 
 def create_space(dense_features, block):

@@ -17,7 +17,8 @@ from dualgap.protocol.records import BlockReference
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.rows.packed.encoder import encode_block
 from dualgap.rows.packed.layout import HEADER_SIZE
-from dualgap.solver.local.block_table import PackedBlock
+from dualgap.solver.local import feature_space
+from dualgap.solver.local.block_table import BlockSelection, PackedBlock
 from dualgap.storage import block_cache
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.cache_files import CacheDisk
@@ -147,6 +148,22 @@ def test_intervals_are_not_read_with_a_changed_header():
         mapped[offset] ^= 1
         with pytest.raises((InvalidInputError, AssertionError)):
             _ = block.intervals
+
+
+@use_virtual_time
+async def test_audit_gets_the_memory_of_the_ranked_copies(tmp_path, monkeypatch):
+    def copy_blocks(solver):
+        if solver._can_copy_rows():
+            solver._space.copy_blocks()
+        return solver._space.create_table([BlockSelection(blocks[0].key)]).has_ranks
+
+    monkeypatch.setattr(feature_space, "_MIN_UNCACHED_BYTE_COUNT", 0)
+    store, blocks = await create_store(tmp_path, True, 1000)
+    await store.load_rows(blocks)
+    assert await store.run_solver(copy_blocks)
+    async with store.suspend_copies():
+        assert not await store.run_solver(copy_blocks)
+    assert await store.run_solver(copy_blocks)
 
 
 @pytest.fixture

@@ -89,7 +89,7 @@ class Worker:
         context.router.add_handler(CancelTask, self._attempt.cancel_task)
         context.router.add_handler(ReviseAttempt, self._attempt.revise_attempt)
         context.router.add_handler(ResendUpdate, self._attempt.resend_update)
-        add_operation_handlers(context, self._link, self._block_cache)
+        add_operation_handlers(context, self._link, self._block_cache, self._store)
 
     async def run(self) -> None:
         expiry = self._block_cache.run_expiry(self._release_segments)

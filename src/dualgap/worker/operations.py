@@ -35,12 +35,13 @@ from dualgap.runtime.concurrency import (
     has_task_failed,
     start_shared_task,
 )
-from dualgap.solver.certificate.audit import ShardAudit
+from dualgap.solver.certificate.audit import RowAudit, ShardAudit
 from dualgap.solver.kernels.threads import Threads
 from dualgap.storage.block_cache import BlockCache
 from dualgap.training.memory import MAX_MEMORY_FRACTION
 from dualgap.transport.calls import Access, Network
 from dualgap.worker.import_directory import ImportDirectory
+from dualgap.worker.row_store import RowStore
 
 # An operation is cancelled, and its result dropped, when no request has named it for this long.
 EXPIRY_SECONDS = 30.0
@@ -51,7 +52,9 @@ MAX_RESTART_COUNT = 3
 _Handler = Callable[[Any], Coroutine[Any, Any, Any]]
 
 
-def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: BlockCache) -> None:
+def add_operation_handlers(
+    context: NodeContext, link: LeaderLink, block_cache: BlockCache, store: RowStore
+) -> None:
     async def poll_operation(handler: _Handler, request: Any) -> Any:
         return await operations.poll_operation(
             lambda request: link.run_with_current_servers(partial(handler, request)), request
@@ -76,8 +79,12 @@ def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: 
     for request_type, handler in handlers.items():
         context.router.add_handler(request_type, partial(poll_operation, handler), Access.OPERATOR)
 
+    async def audit_split(request: AuditSplit) -> tuple[RowAudit, list[bytes]]:
+        async with store.suspend_copies():  # The audit's sums need about as much memory.
+            return await audits.audit_split(request)
+
     async def poll_split(request: AuditSplit) -> SplitResult | None:
-        if (result := await poll_operation(audits.audit_split, request)) is None:
+        if (result := await poll_operation(audit_split, request)) is None:
             return None
         rows, updates = result
         return SplitResult(

@@ -1,10 +1,11 @@
 """A worker's rows and duals, by Block.key. All of it is a cache of stored state."""
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 import traceback
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import accumulate, pairwise
 from typing import Concatenate, ParamSpec, TypeVar
@@ -71,6 +72,7 @@ class RowStore:
         self._blobs = blobs
         self._block_cache = block_cache
         self._load_lock = asyncio.Lock()
+        self._suspension_count = 0
         self._duals: dict[Digest | None, list[DualArray]] = {}
 
     def create_temporary_store(self) -> "RowStore":
@@ -103,7 +105,7 @@ class RowStore:
         Unless function returns, the solver and its rows are discarded, so that the next load
         verifies them again. A cancellation does not interrupt function, but it hides an exception.
         """
-        self._solver = self._solver or WorkerSolver(self.threads, self.open_blocks.has_spare_memory)
+        self._solver = self._solver or WorkerSolver(self.threads, self._can_copy_rows)
         if len(self._solver.blocks) < len(self.blocks):
             keys = (key for key in self.blocks if key not in self._solver.blocks)
             self._solver.add_blocks({key: self.open_blocks.packed_blocks[key] for key in keys})
@@ -134,6 +136,21 @@ class RowStore:
         if self.count_features() != feature_count:
             self.open_blocks.limit_resident_blocks((), self.count_features())
         return result
+
+    @contextlib.asynccontextmanager
+    async def suspend_copies(self) -> AsyncIterator[None]:
+        """Free the solver's ranked copies, and let it make none until the context ends."""
+        self._suspension_count += 1
+        try:
+            if self._solver:
+                async with self.lock:
+                    await self.run_solver(WorkerSolver.discard_copies)
+            yield
+        finally:
+            self._suspension_count -= 1
+
+    def _can_copy_rows(self) -> bool:
+        return self.open_blocks.has_spare_memory() and not self._suspension_count
 
     async def release_blocks(self, is_released: Callable[[int], bool]) -> None:
         """Release the rows and duals of the selected keys. Their files stay in the cache."""

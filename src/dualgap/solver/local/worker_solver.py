@@ -32,8 +32,8 @@ from dualgap.solver.problem import Problem
 
 # A thread is worth its private records and its larger sigma if it gets this many rows.
 _MIN_THREAD_ROW_COUNT = 4096
-# Ranked copies cost as much time as they save in this many passes.
-_MAX_UNCOPIED_PASS_COUNT = 2
+# Ranked copies repay their time in two passes. A refresh ends before this many, so it makes none.
+_MAX_UNCOPIED_PASS_COUNT = 4
 # Statistics of less than this fraction of the rows number their features separately.
 _MAX_SMALL_SCAN_FRACTION = 0.25
 # A sample for a new metric has at least this many rows, and this many blocks.
@@ -91,6 +91,9 @@ class WorkerSolver:
             self._square_sums.remove_blocks(keys)
             self._space.remove_blocks(keys)
             self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
+
+    def discard_copies(self) -> None:
+        self._space.discard_copies()
 
     def count_features(self) -> int:
         return self._space.numbering.feature_count + len(self._space.dense_features)
