@@ -42,6 +42,8 @@ class Threads:
 
         items advances, under a lock, only when a thread is ready for its next element.
         """
+        if min(self.count, max_thread_count) <= 1:
+            return [function(0, item) for item in items]
         pending: Iterator[tuple[int, Item]] = iter(())
         lock, results = threading.Lock(), dict[int, Result]()
 

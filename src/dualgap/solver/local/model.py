@@ -7,8 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.runtime.intrinsics import get_array_address, prefetch_address, prefetch_element
-from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Buffer, Flags, Floats, Indices, Integers, Records, Singles
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.kernels.arrays import Buffer, Flags, Floats, Indices, Integers, Singles
+from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.limb_tables import decode_tables, encode_tables, gather_table
 from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
 from dualgap.solver.local.records import (
@@ -18,7 +19,7 @@ from dualgap.solver.local.records import (
     store_record,
 )
 from dualgap.solver.local.shard_features import OwnColumns, ShardFeatures
-from dualgap.solver.local.square_sums import SquareSums
+from dualgap.solver.local.square_sums import RecordSums, SquareSums
 from dualgap.solver.method.columns import compute_column
 from dualgap.solver.method.frequent_columns import (
     count_frequent_columns,
@@ -46,15 +47,11 @@ class ModelPayloads(NamedTuple):
 
 
 class _OwnSums(NamedTuple):
-    """S_kj of column i is values[indices[i]], or min_value if that is larger.
+    """S_kj of a column that is not special is shared[rank], or min_weight if that is larger."""
 
-    gain_factors has S_kj / S_r. If it is empty, each column has only one record.
-    """
-
-    values: Singles
-    indices: Indices
-    min_value: float
-    gain_factors: Floats
+    shared: Singles
+    min_weight: float
+    special: RecordSums
 
 
 class LocalModel:
@@ -134,7 +131,9 @@ class LocalModel:
             self._records = None
             self._records = create_records(*layout, True)
             space.threads.map_items(apply_payload, shards)
-        self.records.slot_sums[:] = self.records.private_sums[:] = self.records.private[0] = 0
+        self.records.slot_sums.fill(0)
+        self.records.private_sums.fill(0)
+        self.records.private[0] = 0
 
     def shift_drifts(self, shifts: Floats) -> None:
         """After apply_payloads, set the frequent columns' records from shifted drifts alone."""
@@ -145,7 +144,6 @@ class LocalModel:
             model = shift_drifts(model, scales, own_shifts[indices])
             columns = OwnColumns(np.arange(len(indices), dtype=np.uint32), scales, locations)
             self._set_records(model, columns, np.zeros(0), 0.0)
-        self.records.private[0] = 0
 
     def encode_frequent_sums(self, problem: Problem) -> bytes:
         """Return WorkerReport.frequent_sums for the changes since apply_payloads."""
@@ -180,9 +178,7 @@ class LocalModel:
         space, records = self._space, self.records
         words = records.words.reshape(space.numbering.feature_count + 1, -1)
         limb = int(records.is_wide)
-        words[space.private_ranks, limb] += records.private["change"]
-        records.slot_sums[space.private_slots] += records.private_sums
-        records.private["change"] = records.private_sums[:] = 0
+        _move_private_changes(records, space.private_ranks, space.private_slots, words[:, limb])
         return words, limb
 
     def _update_columns(self, problem: Problem, payloads: Sequence[ModelPayloads]) -> None:
@@ -212,28 +208,10 @@ class LocalModel:
         self, model: ShardModel, columns: OwnColumns, changes: Floats, unit: float
     ) -> bool:
         """Return whether the records hold every weight exactly."""
-        (indices, scales, locations), records = columns, self.records
-        square_sums, special = self._square_sums, locations.special_indices
-        inputs, ranks = (model, changes, unit), locations.ranks
-        sums = _OwnSums(square_sums.shared, ranks, square_sums.min_weight, np.zeros(0))
-        shared = records.wide, records.compact
-        is_exact = _set_records(*inputs, indices, scales, sums, ranks, *shared)
-        if len(special):
-            features, *parts = square_sums.get_special_sums(locations, self._is_spread)
-            own_indices, own_scales = indices[special], scales.take(special, axis=1)
-            totals = features.clip(max=MAX_SINGLE).astype(np.float32)
-            sums = _OwnSums(totals, np.arange(len(special), dtype=np.uint32), 0.0, features)
-            no_records = records.compact[:0]
-            targets = (
-                (ranks[special], *shared),
-                (locations.private_numbers, records.private, no_records),
-                (locations.slots, records.slot_records, no_records),
-            )
-            for part, (numbers, wide, compact) in zip(parts, targets, strict=True):
-                factors = np.divide(features, part, out=np.ones(len(part)), where=part > 0)
-                sums = sums._replace(gain_factors=factors)
-                _set_records(*inputs, own_indices, own_scales, sums, numbers, wide, compact)
-        return is_exact
+        sums = self._square_sums
+        special = sums.get_special_sums(columns.locations, self._is_spread)
+        own_sums = _OwnSums(sums.shared, sums.min_weight, special)
+        return _set_records(model, changes, unit, columns, own_sums, self.records)
 
 
 def _combine_limbs(problem: Problem, limbs: Sequence[Integers] | Integers) -> Floats:
@@ -243,28 +221,44 @@ def _combine_limbs(problem: Problem, limbs: Sequence[Integers] | Integers) -> Fl
     return changes
 
 
-@compile_kernel()
+@compile_kernel(_nrt=False)
+def _move_private_changes(
+    records: SparseRecords, ranks: Indices, slots: Indices, changes: Integers
+) -> None:
+    """ranks and slots are by private number. changes has those of the shared records."""
+    for number in range(1, len(ranks)):
+        record = records.private[number]
+        changes[ranks[number]] += record.change
+        record.change = 0
+        for limb in range(DUAL_LIMB_COUNT):
+            records.slot_sums[slots[number], limb] += records.private_sums[number, limb]
+            records.private_sums[number, limb] = 0
+
+
+@compile_kernel(_nrt=False)
 def _set_records(
     model: ShardModel,
     changes: Floats,
     dual_unit: float,
-    indices: Indices,
-    scales: Singles,
+    columns: OwnColumns,
     sums: _OwnSums,
-    numbers: Indices,
-    wide: Records,
-    compact: Records,
+    records: SparseRecords,
 ) -> bool:
     """Return whether every weight is stored exactly. changes may be empty."""
-    proximal, is_exact = model.proximal, True
-    records = get_array_address(wide) if len(wide) else get_array_address(compact)
+    proximal, is_exact, special = model.proximal, True, 0
+    (indices, scales, locations), wide, compact = columns, records.wide, records.compact
+    ranks, special_indices = locations.ranks, locations.special_indices
+    address = get_array_address(wide) if len(wide) else get_array_address(compact)
     record_size = wide.itemsize if len(wide) else compact.itemsize
     for item in range(len(indices)):
         upcoming, index = np.uint64(min(item + _LOOKAHEAD, len(indices) - 1)), indices[item]
-        prefetch_address(records + record_size * numbers[upcoming], True)
-        prefetch_element(sums.values, sums.indices[upcoming])
+        prefetch_address(address + record_size * ranks[upcoming], True)
+        prefetch_element(sums.shared, ranks[upcoming])
         column = compute_column(proximal, scales[0, item], scales[1, item])
-        square_sum = max(sums.min_value, sums.values[sums.indices[item]])
+        square_sum = max(sums.min_weight, sums.shared[ranks[item]])
+        is_special = special < len(special_indices) and special_indices[special] == item
+        if is_special:
+            square_sum = np.float32(min(MAX_SINGLE, sums.special.features[special]))
         sigma = proximal.sigma or min(_MAX_SIGMA, max(1.0, scales[0, item] / square_sum))
         weight = model.weight_indices[index] * column.weight_spacing
         change = changes[index] * dual_unit if len(changes) else 0.0
@@ -274,8 +268,22 @@ def _set_records(
         # A weight of 0 starts at the point within its threshold that is nearest to the end.
         offset = 0.0 if weight else min(threshold, max(-threshold, slope))
         slope, gain = column.gain_factor * (slope - offset), column.gain_factor * gain
-        if len(sums.gain_factors):
-            gain *= min(_MAX_SIGMA, max(1.0, sums.gain_factors[item]))
+        if is_special:
+            total, number = sums.special.features[special], locations.private_numbers[special]
+            if number:
+                own_gain = gain * _compute_gain_factor(total, sums.special.private[special])
+                terms = weight, threshold, slope, offset, own_gain
+                store_record(records.private, compact, number, terms)
+            own_gain = gain * _compute_gain_factor(total, sums.special.slots[special])
+            terms = weight, threshold, slope, offset, own_gain
+            store_record(records.slot_records, compact, locations.slots[special], terms)
+            gain *= _compute_gain_factor(total, sums.special.shared[special])
+            special += 1
         terms = weight, threshold, slope, offset, gain
-        is_exact &= store_record(wide, compact, numbers[item], terms)
+        is_exact &= store_record(wide, compact, ranks[item], terms)
     return is_exact
+
+
+@compile_inline_kernel
+def _compute_gain_factor(feature_sum: float, record_sum: float) -> float:
+    return min(_MAX_SIGMA, max(1.0, feature_sum / record_sum)) if record_sum > 0 else 1.0

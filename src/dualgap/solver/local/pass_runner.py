@@ -51,6 +51,8 @@ _MAX_REVISIT_COUNT = 16
 # A single thread shuffles the rows of this many calls in one, if it has no others. A call that
 # starts after the time limit has at most this many tiles.
 _MAX_MERGED_CALL_COUNT, _LATE_TILE_COUNT = 4, 16
+# The clock is read between calls, so a call of long rows has fewer. This many take about 30 ms.
+_MAX_CALL_NONZERO_COUNT = 2**21
 
 
 class PassRows(NamedTuple):
@@ -90,6 +92,8 @@ class PassRunner:
             transform=padded[:count], slopes=padded[count], gain=thread_count * model.gain
         )
         self._tiles = list_tiles(rows.table.first_rows)
+        nonzero_count = sum(block.header.nonzero_count for block in rows.blocks)
+        self._max_call_size = _MAX_CALL_NONZERO_COUNT * len(self._tiles) // max(1, nonzero_count)
         self._states = threads.map_items(self._create_state, [thread_count] * thread_count)
         self._chunks: dict[tuple[int, bool], tuple[Chunk, Chunk]] = {}
         self._private_progress = [0.0] * thread_count
@@ -121,7 +125,7 @@ class PassRunner:
     def merge_threads(self) -> ThreadState:
         """Add the changes of the threads' private records to records, and return the other sums."""
         (total, *others), records = self._states, self._records
-        for state in total, *others:
+        for state in self._states if others else ():
             records.private["change"][1:] += state.private["change"][1:]
             records.private_sums[1:] += state.private_sums[1:]
         for state in others:
@@ -158,7 +162,8 @@ class PassRunner:
         call_size = choose_call_size(row_count, thread_count) * len(visits.tiles) / row_count
         if thread_count == 1 and row_count <= _MAX_MERGED_CALL_COUNT * MIN_CALL_ROWS:
             call_size = len(visits.tiles)
-        with closing(self._shuffle_visits(visits, max(1, int(call_size)))) as parts:
+        call_size = max(1, min(int(call_size), self._max_call_size))
+        with closing(self._shuffle_visits(visits, call_size)) as parts:
             return sum(self._threads.deal_items(visit_part, list_calls(), thread_count))
 
     def _shuffle_visits(self, visits: Visits, call_size: int) -> Generator[Visits, None, None]:
@@ -186,12 +191,15 @@ class PassRunner:
         dense_count, shape = len(self._model.weights), self._model.slopes.shape
         # Aligned arrays do not share a cache line with those of another thread.
         floats, integers = np.dtype(np.float64), np.dtype(np.int64)
-        private = allocate_aligned(self._records.private.shape, RECORD_TYPE)
-        private.view(np.int64)[:] = self._records.private.view(np.int64)
-        private["gain"] *= thread_count
+        private, private_sums = self._records.private, self._records.private_sums
+        if thread_count > 1:  # A single thread needs no copy.
+            private = allocate_aligned(private.shape, RECORD_TYPE)
+            private.view(np.int64)[:] = self._records.private.view(np.int64)
+            private["gain"] *= thread_count
+            private_sums = allocate_aligned(private_sums.shape, integers)
         return ThreadState(
             private,
-            allocate_aligned((len(private), DUAL_LIMB_COUNT), integers),
+            private_sums,
             allocate_aligned(shape, floats),
             allocate_aligned((DUAL_LIMB_COUNT, dense_count), integers),
             allocate_aligned((SUM_COUNT,), floats),

@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.solver.kernels.arrays import Flags, Floats, Integers
+from dualgap.runtime.kernels import compile_kernel
+from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Singles
 from dualgap.solver.kernels.fixed_point import LOWER_CHANNEL, SQUARE_CHANNEL, UPPER_CHANNEL
 from dualgap.solver.local.batches import RowSettings
 from dualgap.solver.local.block_scanner import BlockScanner, Statistics, merge_terms
@@ -125,16 +126,10 @@ class SquareSums:
 
     def get_special_sums(self, locations: Locations, is_spread: Flags) -> RecordSums:
         """A pass adds the entries of a private feature that is not spread to its other records."""
-        numbers, min_square = locations.private_numbers, self._terms[MIN_SQUARE]
-        shared = self.shared[locations.ranks[locations.special_indices]].astype(np.float64)
-        valued, private = self._slots[locations.slots], self._private[:, numbers] * (numbers > 0)
-        min_term = min(self.min_weight, min_square)
-        return RecordSums(
-            np.maximum(shared + valued + private.sum(axis=0), min_term),
-            np.maximum(shared + private[0] * ~is_spread[numbers], self.min_weight),
-            np.maximum(private.sum(axis=0), min_term),
-            np.maximum(valued + private[1] * ~is_spread[numbers], min_square),
-        )
+        sums = RecordSums(*np.empty((4, len(locations.special_indices))))
+        arrays, min_square = (self.shared, self._private, self._slots), self._terms[MIN_SQUARE]
+        _gather_special_sums(*arrays, self.min_weight, min_square, locations, is_spread, sums)
+        return sums
 
     def _update_arrays(self, labels: tuple[float, float]) -> None:
         space = self._space
@@ -180,3 +175,28 @@ class SquareSums:
             or self._terms[MAX_SQUARE] > _MAX_SQUARE_RATIO * self._terms[MIN_SQUARE]
         ):
             self._clear_sums()
+
+
+@compile_kernel()
+def _gather_special_sums(
+    shared: Singles,
+    private: Floats,
+    slots: Floats,
+    min_weight: float,
+    min_square: float,
+    locations: Locations,
+    is_spread: Flags,
+    sums: RecordSums,
+) -> None:
+    min_term = min(min_weight, min_square)
+    for item, index in enumerate(locations.special_indices):
+        number = locations.private_numbers[item]
+        binary, valued = np.float64(shared[locations.ranks[index]]), slots[locations.slots[item]]
+        private_binary, private_valued = private[0, number], private[1, number]
+        if number == 0:
+            private_binary = private_valued = 0.0
+        sums.features[item] = max(binary + valued + (private_binary + private_valued), min_term)
+        sums.private[item] = max(private_binary + private_valued, min_term)
+        if not is_spread[number]:
+            binary, valued = binary + private_binary, valued + private_valued
+        sums.shared[item], sums.slots[item] = max(binary, min_weight), max(valued, min_square)
