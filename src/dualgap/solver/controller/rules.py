@@ -32,6 +32,8 @@ _MOMENTUM_DELAY, _MOMENTUM_HESSIAN_FRACTION = 1.5, 0.1
 _SLACK_FRACTION, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.48, 10.0, 10.0
 # The running average of the weights moves by _AVERAGE_SCALE / t.
 _AVERAGE_SCALE, _MAX_AVERAGE_RATE = 7.0, 0.2
+# Stalls raise the anchor's damping toward that average by up to this multiple of its first value.
+_STALL_DAMPING = 2.0
 
 
 class Controller(msgspec.Struct, frozen=True):
@@ -190,7 +192,7 @@ def _choose_anchored_settings(
         dense_momentum=momentum_fraction * tuning.dense_momentum,
         hold_fraction=enabled * hold_fraction,
         average_rate=min(_MAX_AVERAGE_RATE, _AVERAGE_SCALE / (step + 1)),
-        damping=enabled * tuning.anchor_damping,
+        damping=enabled * tuning.anchor_damping * (1 + _STALL_DAMPING * (1 - acceleration)),
         relaxation=step_fraction,
     )
     pass_count = count_passes(problem)
