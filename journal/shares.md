@@ -106,5 +106,5 @@ or to `tests/scheduling`:
 | `test_lent_blocks_return_without_a_load`, `test_lent_blocks_that_have_left_the_job_are_not_returned` | `test_divided_blocks_keep_their_owner`, `test_blocks_that_leave_the_job_during_their_load_get_no_owner` |
 | `test_loads_set_the_share_until_the_first_attempt`, `test_imbalance_counts_only_the_costs_beyond_the_tolerance` | Nowhere: loads set no share, and imbalance is not accumulated |
 
-`test_lasting_differences_in_speed_are_equalized` now allows 20 attempts instead of 9, because a small delay must add up to a deadline. `test_only_faster_workers_receive_the_surplus_of_a_slow_one`
+`test_lasting_differences_in_speed_are_equalized` now allows 16 attempts instead of 9, because a small delay must add up to a deadline. `test_only_faster_workers_receive_the_surplus_of_a_slow_one`
 has smaller differences, to match the tolerance of 15%.

@@ -41,6 +41,14 @@ def test_warm_start_of_a_window_has_a_partition_that_is_current_and_retired():
     assert counts == [0, 1, 1, 1]
 
 
+@pytest.mark.parametrize("seed", [2040213, 2040217, 2040219])
+def test_worker_with_only_retired_blocks_prepares_no_pass(seed):
+    scenario = generate_scenario(seed)
+    for name in "stragglers", "worker_changes", "event_time":
+        scenario = EXTENSIONS[name](scenario)
+    Simulation(scenario).run_scenario()
+
+
 def send_overtaken_submission():
     """A submission arrives after a later job of its model has ended."""
     simulation = Simulation(Scenario(0, activities=()))

@@ -198,7 +198,7 @@ class WorkerJob:
         selected, store = self._select_blocks(block_ids), self._store
         last_updates = updates if request.phase == "pass" else None
         async with store.lock:
-            if store.has_blocks(selected):
+            if block_ids and store.has_blocks(selected):
                 await store.run_solver(
                     WorkerSolver.apply_model, self._problem, payloads, selected.items, last_updates
                 )
