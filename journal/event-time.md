@@ -47,7 +47,7 @@ The case of the problem: `generate --schema logs --hours 24 --files-per-hour 100
 
 Decay does not pay on one day of these logs, whose effects drift slowly.
 
-Seconds for a window of 24 hours with 2 Parquet files each, on 4 workers and 8 reserved cores. The variants alternated in one cluster, three times for the small input and twice for the large one, each with two refreshes.
+Seconds for a window of 24 hours with 2 Parquet files each, on 4 workers and 8 otherwise idle cores. The variants alternated in one cluster, three times for the small input and twice for the large one, each with two refreshes.
 A refresh names all directories. The small runs were disturbed by other load.
 
 | Rows | Interface | Import | Cold job | Refresh: import | Refresh: job |

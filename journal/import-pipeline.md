@@ -66,7 +66,7 @@ Packing several into one segment would remove the puts, but deleted rows could t
 
 ## Whole imports
 
-`dualgap import` on 8 reserved cores, with one worker and two servers, alternating three times. CPU time is that of the client and its parsers, including their start.
+`dualgap import` on 8 otherwise idle cores, with one worker and two servers, alternating three times. CPU time is that of the client and its parsers, including their start.
 
 | Input | 5937996: seconds; core-seconds | a4db3de6 | Ratio of the median CPU times |
 |---|---|---|---|
@@ -77,7 +77,7 @@ Packing several into one segment would remove the puts, but deleted rows could t
 **Small files still cost 17 ms each, and lists miss their target of 2.** pyarrow's read is 44% of an import of lists, the encoder 21%, and summaries and row identity 13%.
 I do not know why the first new run on lists was slow. The worker's preload of them fell from 8-10 to 2-3 core-seconds, and the servers' time rose from 1.2 to 2.
 
-8M rows of logs in one file took 102 and 102 core-seconds on 0.3.0, and take 31 and 32, on shared cores, so without comparable wall times. On the 8 reserved cores, at 1fbdcaa8, that file took 7.6 s, and the same rows
+8M rows of logs in one file took 102 and 102 core-seconds on 0.3.0, and take 31 and 32, on shared cores, so without comparable wall times. On the 8 otherwise idle cores, at 1fbdcaa8, that file took 7.6 s, and the same rows
 in 16 files 8.5 s. Parts on several workers are tested for their result, but were not timed on separate machines.
 
 ## Fewer bytes through the servers

@@ -65,7 +65,7 @@ encodings, checksums and corruption handling. In lists, counting is quadratic, a
 | Criteo, Parquet | 24, shared | 11,537; 12,769 | 4,619; 5,648 | 2.5; 2.3 | 3 |
 | Index lists | 3 | 5,475; 5,266 | 3,844; 3,980 | 1.4; 1.3 | 2 |
 
-The logs were measured by the busy time of reserved cores, and the others by sampling the processes, which also works on shared cores. I do not know why the first run on logs took twice as long.
+The logs were measured by the busy time of otherwise idle cores, and the others by sampling the processes, which also works on shared cores. I do not know why the first run on logs took twice as long.
 
 At 806ffc58, on 24 shared cores with a load average of 45 to 98, and with fewer rows, so that the start of the processes counts more:
 

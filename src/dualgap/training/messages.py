@@ -40,11 +40,8 @@ class PreloadBlocks(Request[LoadReport], frozen=True):
     blocks: tuple[Block, ...]
 
 
-class CacheBlocks(Request[bytes], frozen=True):
-    """Leader to worker: fetch spare copies to the disk, if they fit beside the blocks in use.
-
-    The reply has the keys of those that the disk now holds, as uint64.
-    """
+class CacheBlocks(Request[None], frozen=True):
+    """Leader to worker: fetch spare copies to the disk, if they fit beside the blocks in use."""
 
     blocks: tuple[Block, ...]
 

@@ -1,4 +1,4 @@
-"""The worker: holds blocks in memory and runs the leader's newest attempt on them."""
+"""The worker: caches blocks, and runs the leader's newest attempt on them."""
 
 import asyncio
 import contextlib
@@ -200,12 +200,11 @@ class Worker:
         )
         return LoadReport(byte_count, get_loop_time() - start_time)
 
-    async def _cache_blocks(self, request: CacheBlocks) -> bytes:
+    async def _cache_blocks(self, request: CacheBlocks) -> None:
         await self._link.received_servers.wait()
         ranges = {block.key: block.reference.location for block in request.blocks}
         store_ranges = partial(self._block_cache.store_ranges, ranges, READ_TIMEOUT)
-        keys = await self._link.run_with_current_servers(store_ranges)
-        return np.array(keys, np.uint64).tobytes()
+        await self._link.run_with_current_servers(store_ranges)
 
     async def _run_attempt(self, request: RunAttempt) -> WorkerResult | TransferFailure:
         return await self._run_task(RunTask(request, ()))
