@@ -61,3 +61,16 @@ def test_small_job_allocates_nothing_in_proportion_to_its_largest_feature():
         assert tracemalloc.get_traced_memory()[1] < 2**24
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.parametrize("l1", [0.0, 0.1])
+def test_scan_has_the_same_weights_with_records_of_this_model_or_an_earlier_one(l1, monkeypatch):
+    monkeypatch.setattr("dualgap.solver.local.model._PART_LENGTH", 64)
+    job, step = prepare_job(l1)
+    (solver,) = job.solvers
+    decoded = solver._model.get_weights(step.problem, step.payloads)
+    solver.prepare_step(step, None)
+    monkeypatch.setattr(solver._model, "_decode_model", None)
+    copied = solver._model.get_weights(step.problem, step.payloads)
+    assert copied is not decoded and np.count_nonzero(copied.singles) > 20
+    assert [item.tobytes() for item in copied] == [item.tobytes() for item in decoded]

@@ -11,7 +11,7 @@ from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Flags, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.limb_tables import decode_tables, encode_tables, gather_table
-from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
+from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights, StoreWeights
 from dualgap.solver.local.records import (
     MAX_SINGLE,
     SparseRecords,
@@ -37,6 +37,7 @@ from dualgap.solver.problem import Problem
 # S_kj is 0 for a feature whose rows have left the worker.
 _MAX_SIGMA = 2.0**30
 _LOOKAHEAD = 24
+_PART_LENGTH = 2**18
 
 
 class ModelPayloads(NamedTuple):
@@ -75,6 +76,7 @@ class LocalModel:
     def release_records(self) -> None:
         self.pass_inputs: object = None
         self._records: SparseRecords | None = None
+        self._record_payloads: tuple[ModelPayloads, ...] | None = None
         self._weights: tuple[tuple[ModelPayloads, ...], ScanWeights] | None = None
 
     def get_weights(self, problem: Problem, payloads: Sequence[ModelPayloads]) -> ScanWeights:
@@ -84,16 +86,23 @@ class LocalModel:
             weights = model.weight_indices.take(indices)
             return locations.ranks, compute_weights(model._replace(weight_indices=weights), scales)
 
+        def decode_weights(store_part: StoreWeights) -> list[bool]:
+            shards = range(problem.shard_count)
+            return threads.map_items(lambda shard: store_part(*get_part(shard)), shards)
+
+        def copy_weights(store_part: StoreWeights) -> list[bool]:
+            """A worker has usually set its records for a next pass, and they are in rank order."""
+            records = self.records
+            weights = (records.wide if records.is_wide else records.compact)["weight"][:-1]
+            starts = range(0, len(weights), _PART_LENGTH)
+            parts = (slice(start, min(len(weights), start + _PART_LENGTH)) for start in starts)
+            return threads.map_items(lambda part: store_part(part, weights[part]), parts)
+
         self._update_columns(problem, payloads)
         if self._weights is None or self._weights[0] != tuple(payloads):
-            self._weights = None
-            map_items, shards = self._space.threads.map_items, range(problem.shard_count)
-            self._weights = (
-                tuple(payloads),
-                self._space.collect_weights(
-                    lambda store_part: map_items(lambda shard: store_part(*get_part(shard)), shards)
-                ),
-            )
+            self._weights, threads = None, self._space.threads
+            visit = copy_weights if self._record_payloads == tuple(payloads) else decode_weights
+            self._weights = tuple(payloads), self._space.collect_weights(visit)
         return self._weights[1]
 
     def apply_payloads(
@@ -123,7 +132,7 @@ class LocalModel:
 
         space, shards = self._space, range(problem.shard_count)
         self._update_columns(problem, payloads)
-        self.pass_inputs = self._weights = None
+        self.pass_inputs = self._weights = self._record_payloads = None
         self._is_spread: Flags = space.find_spread_features(thread_count)
         layout = space.numbering, space.slots, len(space.private_features)
         self._records = self._records or create_records(*layout, problem.l1 > 0)
@@ -134,6 +143,7 @@ class LocalModel:
         self.records.slot_sums.fill(0)
         self.records.private_sums.fill(0)
         self.records.private[0] = 0
+        self._record_payloads = tuple(payloads)
 
     def shift_drifts(self, shifts: Floats) -> None:
         """After apply_payloads, set the frequent columns' records from shifted drifts alone."""

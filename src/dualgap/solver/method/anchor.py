@@ -4,6 +4,7 @@ Audits replay it, so it uses only IEEE arithmetic.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Integers, Singles
@@ -16,10 +17,40 @@ from dualgap.solver.parameters import AnchorRule, ProximalParameters
 CENTER, SOLUTION, AVERAGE, AGE = range(4)
 ANCHOR_ROW_COUNT = 4
 _RAMP_LENGTH = 10.0
+_MAX_OFFSET = 3e38
+PackedAnchor = NDArray[np.uint16]
 
 
 def create_anchor(weights: Floats) -> Floats:
     return np.stack([weights, weights, weights, np.zeros(len(weights))])
+
+
+@compile_kernel()
+def pack_anchor(anchor: Floats, weights: Floats, packed: PackedAnchor, start: int) -> None:
+    """Store the upper halves of float32 differences from the weights, from the column start on.
+
+    Any anchor is valid, so rounding it only perturbs the momentum, by 0.2%.
+    """
+    for row in range(ANCHOR_ROW_COUNT):
+        source, target = anchor[row], packed[row, start:]
+        origins = anchor[SOLUTION] if row == AVERAGE else weights
+        for index in range(len(weights)):
+            offset = source[index] - (0.0 if row == AGE else origins[index])
+            offset = np.copysign(_MAX_OFFSET, offset) if abs(offset) > _MAX_OFFSET else offset
+            target[index] = np.float32(offset).view(np.uint32) + 2**15 >> 16
+
+
+@compile_kernel()
+def unpack_anchor(packed: PackedAnchor, start: int, weights: Floats) -> Floats:
+    """weights are those of the columns from start on."""
+    anchor = np.empty((ANCHOR_ROW_COUNT, len(weights)))
+    for row in range(ANCHOR_ROW_COUNT):
+        source, target = packed[row, start:], anchor[row]
+        origins = anchor[SOLUTION] if row == AVERAGE else weights
+        for index in range(len(weights)):
+            offset = np.uint32(np.int64(source[index]) << 16).view(np.float32)
+            target[index] = offset if row == AGE else offset + origins[index]
+    return anchor
 
 
 @compile_kernel()

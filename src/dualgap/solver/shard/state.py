@@ -5,7 +5,6 @@ from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from dualgap.errors import FormatVersionError
 from dualgap.rows.byte_planes import decode_planes, encode_planes
@@ -27,13 +26,14 @@ from dualgap.solver.kernels.limb_tables import (
 )
 from dualgap.solver.method.anchor import (
     ANCHOR_ROW_COUNT,
-    AVERAGE,
     CENTER,
-    SOLUTION,
+    PackedAnchor,
     create_anchor,
     measure_columns,
     move_anchor,
+    pack_anchor,
     solve_columns,
+    unpack_anchor,
 )
 from dualgap.solver.method.column_sums import ColumnSums
 from dualgap.solver.method.frequent_columns import (
@@ -69,11 +69,10 @@ from dualgap.storage.weights import encode_weight_part
 FORMAT_VERSION = 4
 # The parts of a stored state. Workers read the first two, and model readers the third.
 MODEL_PART, COLUMNS_PART, WEIGHTS_PART, LIMITS_PART, DUALS_PART = PARTS = range(5)
-# Temporary arrays of this many columns stay in the cache, and add nothing to the peak memory.
-_CHUNK_SIZE = 2**14
+# Temporary arrays of this many columns add little to the peak memory. With fewer, a server's
+# threads wait for the GIL between their short calls.
+_CHUNK_SIZE = 2**16
 _STARTING_WEIGHT_BITS = 40
-_MAX_OFFSET = 3e38
-PackedAnchor = NDArray[np.uint16]
 
 
 class _StoredDuals(msgspec.Struct, frozen=True):
@@ -191,7 +190,7 @@ class ShardState:
             model.weight_indices[part], model.drift_indices[part], weights[part] = quantize_model(
                 step.proximal, scales, solution, anchor[CENTER], aggregate, base_aggregate
             )
-            packed[:, part] = _pack_anchor(anchor, weights[part])
+            pack_anchor(anchor, weights[part], packed, part.start)
         summary = summarize_columns(sums, step.repair, weights)
         parts = encode_model(model), base.parts[COLUMNS_PART]
         if (ranks := base.frequent_ranks) is None:
@@ -234,7 +233,7 @@ class ShardState:
             slopes = decode_singles(pending.sparse)[shards == self.index]
         for start in range(0, len(aggregate), _CHUNK_SIZE):
             part = slice(start, start + _CHUNK_SIZE)
-            anchor = _unpack_anchor(self.anchor[:, part], self.weights[part])
+            anchor = unpack_anchor(self.anchor, start, self.weights[part])
             first, last = ranks.searchsorted([part.start, part.stop])
             scales, own = self.columns.scales[:, part].copy(), slice(first, last)
             vectors = base_aggregate[part], aggregate[part]
@@ -295,21 +294,3 @@ def decode_shard_state(problem: Problem, index: int, parts: Sequence[Buffer]) ->
     weights = compute_weights(decode_model(parts[MODEL_PART]), columns.scales)
     anchor = np.array([decode_planes(row, np.uint16) for row in stored.anchor], np.uint16)
     return ShardState(index, sums, columns, weights, anchor, stored.summary, tuple(parts))
-
-
-def _pack_anchor(anchor: Floats, weights: Floats) -> PackedAnchor:
-    """Return the upper halves of float32 differences from the weights. This changes anchor.
-
-    Any anchor is valid, so rounding it only perturbs the momentum, by 0.2%.
-    """
-    anchor[AVERAGE] -= anchor[SOLUTION]
-    anchor[:AVERAGE] -= weights
-    bits = anchor.clip(-_MAX_OFFSET, _MAX_OFFSET, out=anchor).astype(np.float32).view(np.uint32)
-    return ((bits + 2**15) >> 16).astype(np.uint16)
-
-
-def _unpack_anchor(packed: PackedAnchor, weights: Floats) -> Floats:
-    anchor = (packed.astype(np.uint32) << 16).view(np.float32).astype(np.float64)
-    anchor[:AVERAGE] += weights
-    anchor[AVERAGE] += anchor[SOLUTION]
-    return anchor
