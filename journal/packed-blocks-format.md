@@ -242,7 +242,7 @@ A worker has one for each job's own blocks, which a later job on the same blocks
 A feature can have several records, for example if it is coded in one dictionary and not in another. **Each record is a worker of its own**: it has its own square sum `S_r`, and its gain is the feature's times `S_kj / S_r`.
 The reciprocals of all sigmas then still sum to at most 1. `S_kj` is the sum of the `S_r`. All records have the feature's weight and slope, and `get_limbs` adds their sums.
 
-A shared record's `S_r` is a float32. Threads add to it without atomics, because a lost addition only raises a sigma. The statistics have it in their limit limbs, so **a cold start needs no scan for it**.
+A shared record's `S_r` is a float32. Threads add to it atomically: [row-engine-check.md](row-engine-check.md) says why. The statistics have it in their limit limbs, so **a cold start needs no scan for it**.
 
 | Bytes per feature at the target | Records | `S_r` | Bitmap | The solver's payloads | Total |
 |---|---|---|---|---|---|
