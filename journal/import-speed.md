@@ -75,3 +75,6 @@ At 806ffc58, on 24 shared cores with a load average of 45 to 98, and with fewer 
 | Logs with lists, which 0.3.0 cannot read | 4M | a536513: 21,515; 19,955 | 10,247; 8,922 | 2.1; 2.2 |
 
 The targets of 3 for raw tables and 2 for index lists are not shown to be met. Each pair ran twice, and should be repeated on an idle machine.
+
+The warning about integer columns moved from the readers to the importing client, which prints it once. `test_warning_lists_only_integer_columns_that_are_inferred` moved with it,
+and lost its case of a read without a warning.

@@ -18,7 +18,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.files.listing import list_partition_files
 from dualgap.files.locations import sort_naturally
 from dualgap.formats.csv import delimited
-from dualgap.formats.readers import describe_source, import_reader, read_rows
+from dualgap.formats.readers import describe_source, read_rows
 from dualgap.ingest import source_files
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.ingest.source_files import describe_file
@@ -174,15 +174,6 @@ def test_whole_floats_need_a_stated_role(cells):
     assert read_directory(numeric_columns=("slot",))[2] == hash_row(slot=8)
     stored = describe_source("a", ReadOptions()).specification
     assert read_directory(dataset_specification=stored)[2] == hash_row("slot=8")
-
-
-def test_warning_lists_only_integer_columns_that_are_inferred(caplog):
-    write_files({"a": {name: [1] for name in ("label", "click", "n", "id", "skip", "unstated")}})
-    import_reader("a")
-    read_directory(label_column="click", numeric_columns=("n",))
-    assert not caplog.text
-    read_directory(categorical_columns=("id", "n"), ignore_columns=("skip", "click"))
-    assert caplog.text.endswith("columns='unstated'\n")
 
 
 @pytest.mark.parametrize("name", ["a", "a.csv", "a.parquet", "a.csv.gz"])

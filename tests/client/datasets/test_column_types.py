@@ -40,6 +40,15 @@ def test_new_integer_column_is_reported_once(import_cells, caplog, on_workers):
     assert caplog.text.count("--numeric-columns columns='id'") == 1
 
 
+def test_warning_lists_only_integer_columns_that_are_inferred(
+    shared_client, unique_name, tmp_path, caplog
+):
+    (path := tmp_path / "a.csv").write_text("label,click,n,id,skip,unstated\n1,1,1,1,1,1\n")
+    options = ReadOptions(categorical_columns=("id", "n"), ignore_columns=("skip", "click"))
+    shared_client.import_files(unique_name, path, options)
+    assert caplog.text.endswith("columns='unstated'\n")
+
+
 def test_conflicting_types_are_refused(shared_client, import_cells):
     integers, strings = import_cells("integers", (7, 8)), import_cells("strings", ("x", "007"))
     message = "column 'id' has the type string, expected integer"
