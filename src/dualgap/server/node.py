@@ -64,7 +64,7 @@ class Server:
         self._plan_digest: Digest | None = None
         self._plans = TaskCache[Digest, Plan](1)
         self._hosts: dict[int, ShardHost] = {}
-        self._last_bases: dict[int, StoredState | None] = {}
+        self._last_states: dict[int, StoredState | None] = {}
         shard_handlers: dict[Any, _Handler] = {
             PullParts: self._pull_parts,
             PullModel: self._pull_model,
@@ -118,7 +118,7 @@ class Server:
     def _release_hosts(self) -> None:
         """Keep the last state of each shard, which the next job may continue."""
         if self._hosts:
-            self._last_bases = {index: host.last_base for index, host in self._hosts.items()}
+            self._last_states = {index: host.last_state for index, host in self._hosts.items()}
         self._hosts = {}
 
     def _get_load(self) -> NodeLoad:
@@ -159,9 +159,9 @@ class Server:
             )
         if shard.shard_index not in hosts:
             self._reserve_memory(hosts, attempt_id, estimate_shard_bytes(plan.problem))
-            last_base = self._last_bases.pop(shard.shard_index, None)
+            last_state = self._last_states.pop(shard.shard_index, None)
             hosts[shard.shard_index] = ShardHost(
-                self._context, blobs, plan, shard.shard_index, last_base
+                self._context, blobs, plan, shard.shard_index, last_state
             )
         host = hosts[shard.shard_index]
         host.last_request_id = max(host.last_request_id, attempt_id)

@@ -38,7 +38,10 @@ StoredState = tuple[ShardParts, ShardState]
 
 
 class ShardHost:
-    """last_base is that of the newest attempt, which a warm start continues without reading it."""
+    """A warm start continues last_state without reading it.
+
+    It is the newest attempt's result, or else its base: an evaluation sends the shards no request.
+    """
 
     def __init__(
         self,
@@ -46,9 +49,9 @@ class ShardHost:
         blobs: BlobClient,
         plan: Plan,
         shard_index: int,
-        last_base: StoredState | None,
+        last_state: StoredState | None,
     ) -> None:
-        self.last_base = last_base
+        self.last_state = last_state
         self.last_request_id: AttemptId = (0, 0)
         self._context = context
         self._blobs = blobs
@@ -135,12 +138,14 @@ class ShardHost:
         )
         write_seconds = self._context.get_monotonic_time() - start_time
         self._states.put_result(replace(request.shard, parts=parts, is_initial=False), state)
+        if staged is self._staged:
+            self.last_state = parts, state
         sent_byte_count = self._context.network.sent_byte_count
         return StoredShard(parts, state.summary, write_seconds, sent_byte_count, state.slope_terms)
 
     async def _get_state(self, reference: ShardReference) -> ShardState:
         state = await self._states.get_result(reference, lambda: self._read_state(reference))
-        self.last_base = reference.parts, state
+        self.last_state = reference.parts, state
         return state
 
     async def _read_state(self, reference: ShardReference) -> ShardState:
@@ -148,8 +153,8 @@ class ShardHost:
         if not reference.is_initial:
             return await read_shard(blobs, problem, index, reference.parts)
         if reference.parts:
-            if self.last_base is not None and self.last_base[0] == reference.parts:
-                return continue_shard_state(problem, self.last_base[1])
+            if self.last_state is not None and self.last_state[0] == reference.parts:
+                return continue_shard_state(problem, self.last_state[1])
             return continue_shard_state(
                 problem, await read_shard(blobs, problem, index, reference.parts)
             )

@@ -1,0 +1,35 @@
+"""A warm start continues the shards in the servers' memory. The simulator audits every version."""
+
+from unittest import mock
+
+import pytest
+
+from dualgap.coordinator.jobs.job_runner import JobRunner
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from dualgap.server import shard_host
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+
+
+@pytest.mark.parametrize("ends_with_evaluation", [False, True])
+def test_warm_start_reads_no_stored_shard(monkeypatch, ends_with_evaluation):
+    simulation = Simulation(Scenario(0, activities=(), read_seconds=50.0))
+    states = simulation.history.states
+
+    async def run_job(name, is_warm):
+        options = JobOptions(name, "model", ("window",), gap=1e-3, warm_start=is_warm)
+        await simulation.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: states[-1].find_job(name).state == "certified")
+
+    async def run_jobs():
+        await wait_until(lambda: states[-1].datasets)
+        await run_job("cold", False)
+        await run_job("warm", True)
+
+    monkeypatch.setattr(JobRunner, "_expects_certificate", lambda *_: ends_with_evaluation)
+    for name in "read_shard", "continue_shard_state":
+        monkeypatch.setattr(shard_host, name, mock.Mock(wraps=getattr(shard_host, name)))
+    simulation.run_scenario(run_jobs)
+    assert shard_host.continue_shard_state.called
+    assert not shard_host.read_shard.called
