@@ -126,13 +126,13 @@ async def read_duals(
                     np.zeros(count, np.int64) if group.chain else np.broadcast_to(UNSET_DUAL, count)
                 )
         for (chunk, block_ids), payload in zip(selected, payloads, strict=True):
-            parts = np.split(decode_integers(payload), np.cumsum(chunk.row_counts[:-1]))
-            for key, values in zip(chunk.block_keys, parts, strict=True):
+            values, bounds = decode_integers(payload), accumulate(chunk.row_counts, initial=0)
+            for key, (start, stop) in zip(chunk.block_keys, pairwise(bounds), strict=True):
                 for block_id in block_ids.get(key, ()):
                     if chunk.is_snapshot:
-                        duals[block_id][:] = values
+                        duals[block_id][:] = values[start:stop]
                     else:
-                        duals[block_id] += values
+                        duals[block_id] += values[start:stop]
         return duals
 
     return await run_blocking(sum_chunks)

@@ -16,13 +16,13 @@ from dualgap.checkpoints.duals import DualArray, read_duals
 from dualgap.errors import MemoryFullError
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import run_blocking
-from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 from dualgap.solver.local.compact_duals import (
     AnyDuals,
-    CompactDuals,
     DualRange,
+    compact_duals,
+    concatenate_duals,
     concatenate_ranges,
-    create_piece,
 )
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import WorkerSolver
@@ -207,13 +207,16 @@ class RowStore:
         if not missing:
             return
         duals = await read_duals(self._blobs, missing, blocks, READ_TIMEOUT)
-        pieces = await run_blocking(lambda: {key: create_piece(duals.pop(key)) for key in [*duals]})
-        for group in missing:
-            for block_id in group.block_ids:
-                values = CompactDuals([pieces[block_id]])
-                self.stage_duals(
-                    group.state, DualArray([blocks[block_id].key], [0, len(values)], values)
-                )
+
+        def merge_blocks(block_ids: Sequence[int]) -> DualArray:
+            parts = list(map(duals.pop, block_ids))
+            values = compact_duals(concatenate_duals(parts), ONE_THREAD)
+            starts = [0, *accumulate(map(len, parts))]
+            return DualArray([blocks[item].key for item in block_ids], starts, values)
+
+        arrays = await run_blocking(lambda: [merge_blocks(group.block_ids) for group in missing])
+        for group, array in zip(missing, arrays, strict=True):
+            self.stage_duals(group.state, array)
 
     async def get_duals(
         self,
