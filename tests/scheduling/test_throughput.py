@@ -74,7 +74,7 @@ def test_only_worker_gets_a_share_however_slow():
 
 def test_missed_attempts_lower_the_share():
     throughput = Throughput()
-    for expected_share in 1, 0.25:
+    for expected_share in 1, MIN_SHARE:
         throughput.record_missed_attempt("a", 0.6)
         assert throughput.compute_shares("abc")["a"] == expected_share
 

@@ -11,8 +11,6 @@ MIN_SHARE, SLOW_SHARE, MAX_SHARE = 0.05, 0.5, 1.3
 # A speed changes once the delays of consecutive attempts add up to a deadline. A single one counts
 # for at most MAX_DELAY of it, and an attempt within TOLERANCE of the median ends the series.
 MAX_DELAY, TOLERANCE = 0.5, 0.15
-# A worker without a report is assumed to have this fraction of its estimated speed.
-MISSED_SPEED_FACTOR = 0.25
 
 
 class AttemptTime(NamedTuple):
@@ -77,8 +75,8 @@ class Throughput:
                 self._series.pop(worker_id, None)
 
     def record_missed_attempt(self, worker_id: str, delay: float) -> None:
-        """delay is in deadlines."""
-        self._add_sample(worker_id, delay, MISSED_SPEED_FACTOR * self.get_speed(worker_id))
+        """delay is in deadlines. The worker had no time for even a partial report."""
+        self._add_sample(worker_id, delay, MIN_SHARE)
 
     def _add_sample(self, worker_id: str, delay: float, speed: float) -> None:
         series = self._series.setdefault(worker_id, [])

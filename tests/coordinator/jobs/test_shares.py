@@ -15,6 +15,7 @@ from tests.coordinator.jobs.test_memory_limits import ENDLESS
 from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
 from tests.simulation.network import LOST, MemoryNetwork
 from tests.simulation.runner import wait_until
+from tests.simulation.workload import Workload
 
 BLOCK_COUNT = 160
 EQUAL_COUNT = BLOCK_COUNT // WORKER_COUNT
@@ -235,6 +236,27 @@ def test_slow_worker_has_its_small_share_in_the_next_job(experiment, has_new_lea
 
     experiment.simulation.run_scenario(run_jobs)
     assert not experiment.evicted_ids
+
+
+def test_late_statistics_of_a_warm_start_count_toward_a_smaller_share(experiment):
+    async def run_jobs():
+        simulation = experiment.simulation
+        for machine in experiment.cluster.list_machines("worker"):
+            machine.loop.slowdown_factor = 20  # Three rounds then exceed the minimum deadline.
+        await experiment.run_job("first", gap=0.05)
+        workload = Workload(experiment.cluster, simulation.history, simulation.client)
+        await workload._import_partitions("window", ["large"])
+        experiment.block_counts.clear()
+        experiment.machine.loop.slowdown_factor = 100
+        options = JobOptions("second", "first", ("window",), gap=1e-6, warm_start=True)
+        await simulation.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: len(experiment.block_counts) > 3)
+        await simulation.client.send_change(api.CancelJob("second"))
+        statistics, first_pass, second_pass = experiment.list_counts()[:3]
+        assert min(statistics, first_pass) >= EQUAL_COUNT
+        assert 0 < second_pass < EQUAL_COUNT / 2
+
+    experiment.simulation.run_scenario(run_jobs)
 
 
 def test_evicted_worker_takes_part_in_every_later_job(experiment):

@@ -3,7 +3,7 @@
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 
 from dualgap.coordinator.jobs.block_loader import BlockLoader
 from dualgap.coordinator.state.node_registry import RESTART_SECONDS
@@ -180,14 +180,19 @@ class WorkerPool:
             selected_ids, groups = attempt.selected_ids.get(worker_id), attempt.groups[worker_id]
             if not selected_ids or len(selected_ids) == sum(len(item.block_ids) for item in groups):
                 times[worker_id] = _split_seconds(report, share)
-        if len(times) >= max(1, quorum):
+        missed_ids: Set[str] = set()
+        if has_speeds := len(times) >= max(1, quorum):
             self._throughput.record_attempt(times, deadline_seconds)
-            missed_delay = MISSED_ROUNDS * self._timing.get_round_seconds() / deadline_seconds
-            for key in filter(self.shares.get, attempt.groups):
-                is_running = key in members and members[key].last_answered_time > self._attempt_time
-                if is_running and key not in attempt.reports:
+            missed_ids = attempt.groups.keys() - attempt.reports
+        elif attempt.request.phase == "statistics":
+            # The times of a few blocks give no speed, but backup tasks show which owner was late.
+            missed_ids = attempt.divided_ids - attempt.included.keys()
+        missed_delay = MISSED_ROUNDS * self._timing.get_round_seconds() / deadline_seconds
+        for key in filter(self.shares.get, sorted(missed_ids)):
+            if key in members and members[key].last_answered_time > self._attempt_time:
+                self._throughput.record_missed_attempt(key, missed_delay)
+                if has_speeds:
                     self._missed_times.setdefault(key, self._attempt_time)
-                    self._throughput.record_missed_attempt(key, missed_delay)
         self._needs_plan = True
         self.update_workers()
 
