@@ -12,6 +12,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.rows.byte_planes import decode_planes, encode_planes
 from dualgap.solver.dense import algebra
 from dualgap.solver.kernels import codecs, limb_tables
+from dualgap.solver.kernels.arrays import allocate_aligned
 from dualgap.solver.kernels.elementary import compute_exp, compute_log
 from dualgap.solver.kernels.fixed_point import EPSILON, choose_product_scales, split_product
 from dualgap.solver.kernels.limb_tables import MISSING, LimbTable, TableSum
@@ -198,3 +199,15 @@ def test_threads_keep_the_order_of_items_and_raise_their_errors():
     assert threads.map_items(abs, []) == []
     with pytest.raises(ZeroDivisionError):
         threads.map_items(lambda item: 1 / item, [3, 2, 1, 0, 5])
+
+
+@pytest.mark.parametrize("row_count", [0, 5, 2**21])
+def test_aligned_array_has_writable_zeros(row_count):
+    array = allocate_aligned((row_count, 3), np.dtype(np.int64))
+    assert array.shape == (row_count, 3) and not array.any() and array.flags.writeable
+    assert row_count == 0 or array.ctypes.data % 64 == 0
+
+
+def test_aligned_array_beyond_the_address_space_raises_memory_error():
+    with pytest.raises(MemoryError):
+        allocate_aligned((2**57,), np.dtype(np.int64))

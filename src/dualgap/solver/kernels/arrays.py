@@ -1,6 +1,9 @@
 """Array types that the solver's modules share."""
 
+import contextlib
 import math
+import mmap
+import sys
 from typing import Any
 
 import numpy as np
@@ -16,10 +19,28 @@ Floats = NDArray[np.float64]
 Records = NDArray[np.void]
 
 _CACHE_LINE_SIZE = 64
+_MIN_MAPPED_BYTE_COUNT = 2**25
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
     """Return zeros that start at a cache line, so that no row of 32 or 64 bytes straddles two."""
     byte_count = math.prod(shape) * dtype.itemsize
-    memory = np.zeros(byte_count + 2 * _CACHE_LINE_SIZE, np.uint8)
+    memory = _allocate_zeros(byte_count + 2 * _CACHE_LINE_SIZE)
     return memory[-memory.ctypes.data % _CACHE_LINE_SIZE :][:byte_count].view(dtype).reshape(shape)
+
+
+def _allocate_zeros(byte_count: int) -> Bytes:
+    """Map a large array, so that it gets huge pages, which the threads that use them clear.
+
+    A node's np.zeros would clear it on the heap, in one thread, before it requests huge pages.
+    """
+    if byte_count < _MIN_MAPPED_BYTE_COUNT:
+        return np.zeros(byte_count, np.uint8)
+    try:
+        memory = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
+    except OSError as error:
+        raise MemoryError(f"cannot allocate {byte_count} bytes: {error}") from error
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
+            memory.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(memory, np.uint8)

@@ -6,14 +6,20 @@ records and sums. Every sparse feature has a rank in the numbering, and one with
 """
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers, Singles
+from dualgap.solver.kernels.arrays import (
+    Flags,
+    Floats,
+    Indices,
+    Integers,
+    Singles,
+    allocate_aligned,
+)
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import (
     SHARED,
@@ -220,7 +226,7 @@ class FeatureSpace:
             return stored is values or bool((stored == values).all())
 
         for dtype in (np.float32, np.float64):
-            weights: NDArray[Any] = np.zeros(self.numbering.feature_count + 1, dtype)
+            weights = allocate_aligned((self.numbering.feature_count + 1,), np.dtype(dtype))
             if all(visit_parts(store_part)):
                 break
         private, slots = weights[self.private_ranks], np.append(weights[self.slot_ranks], 0.0)

@@ -1,6 +1,8 @@
 """Finds the features of some blocks, and counts the tiles that have each private one."""
 
 import itertools
+import threading
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from typing import NamedTuple
@@ -100,18 +102,20 @@ def count_tiles(rows: TableRows, counts: Indices, max_count: int, threads: Threa
 
     def count_chunk(visits: Visits, start: int, chunk: Chunk) -> int:
         start = decode_chunk(table, visits, start, chunk)
-        _count_tiles(chunk, stride, max_count, counts)
+        _count_tiles(chunk, stride, max_count, thread_counts[threading.get_ident()])
         return start
 
+    # With one array, most increments would take a cache line from another core.
+    thread_counts = defaultdict[int, Indices](counts.copy)
     table = rows.table._replace(has_dense_values=False)
     sample_count = int(table.first_rows[-1]) // (TILE_ROW_COUNT * _MIN_SAMPLE_TILE_COUNT)
     stride = max(1, min(_MAX_SAMPLE_STRIDE, sample_count))
     _map_chunks(rows, count_chunk, threads, _COUNTED_TILE_COUNT, stride)
+    counts += sum(part - counts for part in thread_counts.values())
 
 
 @compile_kernel()
 def _count_tiles(chunk: Chunk, increment: int, max_count: int, counts: Indices) -> None:
-    """The counts only steer the steps, so threads may overwrite each other's increments."""
     row_count, next_rows = chunk.status[ROW_COUNT], np.zeros(len(counts), np.uint16)
     for row in range(0, row_count, TILE_ROW_COUNT):
         stop = min(row_count, row + TILE_ROW_COUNT)

@@ -67,7 +67,7 @@ class NumberingBuilder:
         if base.hash_shift or base.feature_count < self._min_bitmap_count:
             self.add_features(list_features(base, threads))
         else:
-            self._words = np.zeros(self._word_count, np.int64)
+            self._words = allocate_aligned((self._word_count,), np.dtype(np.int64))
             threads.copy_array(self._words[: len(base.words)], base.words)
 
     def add_features(self, features: Indices) -> None:
@@ -78,7 +78,7 @@ class NumberingBuilder:
                 self._lists[-1] = features.copy()
                 return
             if self._words is None:
-                self._words = np.zeros(self._word_count, np.int64)
+                self._words = allocate_aligned((self._word_count,), np.dtype(np.int64))
             lists, self._lists = self._lists, []
         for item in lists:
             _set_feature_bits(self._words, item)
@@ -184,7 +184,8 @@ def find_feature_ranks(numbering: Numbering, features: NDArray[Any]) -> Indices:
 def create_hash_table(features: Indices) -> Numbering:
     """features are distinct, and ascend."""
     bit_count = (2 * len(features) + 1).bit_length()
-    table = Numbering(np.zeros(2**bit_count, np.int64), len(features), 64 - bit_count, features)
+    words = allocate_aligned((2**bit_count,), np.dtype(np.int64))
+    table = Numbering(words, len(features), 64 - bit_count, features)
     _insert_features(table)
     return table
 

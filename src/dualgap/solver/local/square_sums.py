@@ -26,7 +26,7 @@ from dualgap.solver.problem import Problem
 # Subtracting a term leaves a rounding error, which must stay far below the smallest other term.
 # Weights are summed in float32, and the squares of other values in float64.
 _MAX_WEIGHT_RATIO, _MAX_SQUARE_RATIO = 2.0**10, 2.0**40
-_PART_LENGTH = 2**16
+_PART_LENGTH = 2**18
 
 
 class RecordSums(NamedTuple):
