@@ -57,8 +57,7 @@ These were measured together, in separate runs, and took the pass from about 840
 - A tier whose targets are its codes plus 1 skips their lookup: 3.8% to 1.4%.
 
 On workers of 25,000 rows, the first pass took twice the earlier time. Moving binary dense features out of a row took 16% of it in mispredicted branches, and is now a loop without branches.
-A kernel call costs 130 microseconds, so the smallest no longer has 512 rows. A worker's whole step with 500 or 5,000 rows
-still took 3.3 and 7.4 ms of CPU time, against 2.3 and 5.4 ms before the new engine.
+A kernel call costs 130 microseconds, so the smallest no longer has 512 rows. [Small workers](#small-workers) has the cost of a whole step.
 
 ## The roofline
 
@@ -92,7 +91,7 @@ The design's shuffle of 32 tiles was fitted on real data, and was too small for 
 | 8,192 | 12, 14, 13 | 5.7, and 5.5 with calls of equal size |
 | All | | 4.8 |
 
-So a call has at least 8,192 rows, and one thread with up to 32,768 rows has a single call. Such a pass cannot end early, unless it starts after its time limit.
+So a call has at least 8,192 rows, and one thread with up to 32,768 rows has a single call, unless they are long. Such a pass cannot end early, unless it starts after its time limit.
 
 The real datasets ran with 1,024 rows. Each cell has 4 and 64 workers, before and after, for the objectives of docs/convergence.md:
 
@@ -106,7 +105,75 @@ The real datasets ran with 1,024 rows. Each cell has 4 and 64 workers, before an
 
 All 300 cases of `benchmarks.hard_inputs` certified, in at most 166 rounds.
 
-`test_hinge_loss_certifies_a_small_gap` allows 1,500 rounds, and takes 1,555. Four other seeds of the order take 1,326 to 1,858. Before the new engine, six seeds took 831 to 1,836, and the test's own 1,261. The means are 1,560 and 1,270, which so few seeds do not distinguish.
+## Hinge loss
+
+`test_hinge_loss_certifies_a_small_gap` allows 1,500 rounds, and took 1,555. **The engine was not the cause**: the test had always depended on its seed of the row order.
+
+| Rounds of that job | Seeds | Minimum | Median | Maximum | Above 1,500 |
+|---|---|---|---|---|---|
+| The old engine, a536513 | 24 | 1,101 | 1,365 | 1,766 | 10 |
+| The new engine | 24 | 990 | 1,328 | 1,768 | 7 |
+| With more damping after stalls | 12 | 558 | 770 | 901 | 0 |
+
+In a trace, `rho_scale` rose from 6 to 400 around round 400, and the dual bound then oscillated for 1,000 rounds. The first guess, that this rise is the fault, was wrong. Each change ran alone, with 3 seeds:
+
+| Change | Rounds |
+|---|---|
+| After three stalls, `rho_scale` does not rise while `R` exceeds `F`; falls by 2%; by 5% | 1,394 to 1,768; 1,095 to 1,702; 1,396 to 1,736 |
+| A constant `rho_scale` from step 100 | Over 1,800 |
+| Stalls do not raise the dense block's `rho` | 1,517 to 1,668 |
+| Stalls hardly reduce the acceleration | 1,763 and more |
+| Twice `anchor_damping` from the start | 755 to 930 |
+| `anchor_damping * (1 + k * (1 - acceleration))`, with `k` = 1; 3; 8 | 897 to 1,056; 647 to 738; 1,031 to over 1,800 |
+
+`k` = 2 was kept. It leaves a job without a stall unchanged. Its gain is in this job's long tail, and elsewhere it is near the noise:
+
+| Jobs | Before | After |
+|---|---|---|
+| 50 hinge cases of `benchmarks.hard_inputs`: geometric mean, with 2,400 for the one uncertified case before | 64 | 60, and all certify. `k` = 1 and 3 give 59 and 63 |
+| The test's job on three other tables, two seeds each | 411, 253; 322, 304; 374, 355 | 472, 255; 317, 381; 394, 388 |
+| Far more features than rows, L1 only | 1,793 | 2,295 |
+| criteo and book_crossing on 4 workers; frappe on 4 and 64 | 79, 46; 18, 64 | 79, 49; 18, 63 |
+| book_crossing on 64 workers, three seeds | 65, 52, 65 | 67 with the first |
+
+goodbooks on 64 workers takes 31, 31, 31, 31, 33 and 34 rounds with six seeds of the old engine, and 31, 32, 35, 35, 35 and 35 with the new one, with any `k`. The row order explains most of that:
+
+| Geometric mean of the gap in rounds 18 to 24, times 1e6 | Three seeds |
+|---|---|
+| The old engine, with runs of consecutive rows in random order | 292, 293, 295 |
+| The new engine, which shuffles 8,192 rows | 296, 301, 308 |
+| With wide records in place of bfloat16 | 297, 301, 304 |
+| Shuffling 32,768 rows | 296, 296, 297 |
+
+A gap that is 2% smaller does not justify calls and chunks of four times the size.
+
+**Open:** the job of `test_random_table_with_sentinels_certifies`, with hinge loss and values of 1e10, certifies with 7 of 8 seeds in a536513, and with 3 of 8 now, with `k` = 0 or 2.
+The test's own seed takes 947 rounds. In the two failures that were traced, the dual bound stayed 0. The cause of the difference is unknown.
+
+## Small workers
+
+CPU ms of a worker's step, as the median over 40 workers and 5 rounds. The old and the last column are ranges of three concurrent runs, and the middle one is a single earlier run.
+
+| Rows | Loss | a536513 | As first built | Now |
+|---|---|---|---|---|
+| 500 | Lasso | 2.0 to 2.1 | 3.1 | 2.4 |
+| 500 | Logistic | 1.9 to 2.0 | 3.4 | 2.1 to 2.2 |
+| 5,000 | Lasso | 4.8 to 5.2 | 7.6 | 5.7 to 5.9 |
+| 5,000 | Logistic | 4.0 to 4.1 | 7.5 | 5.3 to 5.7 |
+
+**The old cost is not reached.** A small worker has all features of its dictionary, so most of its features are special. These changes were measured together; the times before them are from a profile:
+
+| Work per step | Before | Change |
+|---|---|---|
+| The sums of special features, in NumPy | 0.7 ms | One kernel |
+| Setting the records, in four calls that each computed the columns again | 0.3 ms | One call |
+| Moving the private changes, with index arrays | 0.4 ms | One kernel |
+| Copying and merging a single thread's private records | 0.2 ms | It uses the originals |
+| Locks and futures of a single thread | 0.2 ms | A loop |
+
+Dispatch is not the cause: an empty call takes 37 microseconds, and a chunk's allocation 32. Of a call of 1.6 ms on 3,900 rows, decoding takes 0.73 and shuffling 0.17. The old engine kept decoded rows.
+
+A single call of 32,768 long rows could exceed any time limit, so a call now has at most about 2^21 nonzeros. A limit includes 50 ms for noise, which is about the time of such a call at full speed.
 
 ## Revisits
 
