@@ -106,3 +106,33 @@ One refresh instead of three, and a busier host, which delayed the first two run
 | 1c7a353, 3 | 37.8/31.8/8.8 | 2.1/15.9/6.2 | 2.2/11.8/5.9 | 1.4/20.8/5.9 | 11.2 | 6/3/3/3 | 1638/496/445/589/259 | 38, 5 | 16 |
 
 The read phase regressed: 151 to 253 core-seconds against 65 to 85, for the same bytes. It was not profiled. Every audit passed, and no node logged a traceback.
+
+## The miniature at cce960e
+
+The first series with the row engine, backup tasks and event time. Both sides ran the benchmark of cce960e with `--stages cold,refresh,preemption`, alternately, on an otherwise idle machine as above.
+The `smoke` preset had compiled each side's kernels. Slashes separate import, expiry (only in a refresh of 0.3.0), training, readers and the total. Every preemption fell within its job.
+
+| Commit, run | Stage | Seconds | Core-seconds | Sent GB | Rounds | Peak GB, worker/server | Read p99, s | Refused reads | Suspensions | Absences |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5937996, 1 | cold | 44.0/31.4/5.6/81.0 | 1097/658/133/1887 | 19.7/9.0/1.1/29.8 | 7 | 1.15/0.75 | 2.97 | 15 | 0 | 5 |
+| 5937996, 1 | refresh | 2.0/0.5/15.6/3.2/21.3 | 12/2/312/87/411 | 0.2/0.0/5.3/0.9/6.5 | 3 | 1.14/0.75 | 0.58 | 0 | 0 | 0 |
+| 5937996, 1 | preemption | 2.0/0.5/27.7/2.7/32.9 | 10/2/511/66/589 | 0.2/0.0/11.0/0.9/12.1 | 4 | 1.18/0.75 | 0.49 | 0 | 32 | 16 |
+| cce960e, 1 | cold | 19.8/30.1/3.5/53.4 | 372/632/96/1100 | 15.2/8.0/2.4/26.2 | 6 | 0.87/0.59 | 2.47 | 0 | 0 | 0 |
+| cce960e, 1 | refresh | 1.4/18.2/2.8/22.4 | 6/376/72/454 | 0.3/4.8/0.9/5.9 | 3 | 0.93/0.59 | 1.36 | 0 | 0 | 0 |
+| cce960e, 1 | preemption | 1.4/25.6/3.3/30.3 | 6/619/79/705 | 0.1/8.4/1.7/10.2 | 3 | 0.96/0.59 | 1.50 | 0 | 0 | 16 |
+| 5937996, 2 | cold | 27.6/30.5/2.8/60.9 | 687/648/69/1404 | 17.6/11.5/0.8/30.0 | 6 | 0.97/0.69 | 4.04 | 0 | 0 | 1 |
+| 5937996, 2 | refresh | 2.0/0.5/14.3/2.5/19.3 | 12/2/283/64/360 | 0.2/0.0/4.7/0.9/5.9 | 3 | 1.10/0.69 | 0.67 | 0 | 0 | 0 |
+| 5937996, 2 | preemption | 2.3/0.6/29.3/2.6/34.8 | 14/2/521/66/603 | 0.2/0.0/9.0/0.9/10.2 | 4 | 1.16/0.69 | 0.49 | 0 | 17 | 16 |
+| cce960e, 2 | cold | 24.4/32.8/3.6/60.7 | 405/745/102/1251 | 15.4/9.0/2.7/27.4 | 6 | 0.85/0.62 | 1.44 | 32 | 0 | 4 |
+| cce960e, 2 | refresh | 2.7/20.0/2.8/25.5 | 12/433/73/518 | 0.2/4.8/0.9/5.9 | 3 | 0.93/0.62 | 1.54 | 0 | 0 | 0 |
+| cce960e, 2 | preemption | 1.1/35.9/3.1/40.0 | 5/824/75/904 | 0.1/8.6/1.5/10.2 | 3 | 0.94/0.62 | 1.39 | 0 | 0 | 16 |
+| 5937996, 3 | cold | 37.8/33.1/2.6/73.5 | 747/659/65/1472 | 18.7/11.2/0.9/30.8 | 7 | 0.98/0.84 | 5.55 | 174 | 0 | 16 |
+| 5937996, 3 | refresh | 2.0/0.5/15.8/2.5/20.8 | 11/2/300/66/379 | 0.2/0.0/5.3/1.0/6.5 | 3 | 1.11/0.84 | 1.13 | 0 | 0 | 0 |
+| 5937996, 3 | preemption | 2.2/0.5/25.0/2.5/30.1 | 12/1/450/62/525 | 0.2/0.0/9.2/0.8/10.3 | 5 | 1.18/0.84 | 0.54 | 0 | 16 | 16 |
+| cce960e, 3 | cold | 20.4/27.6/3.3/51.4 | 366/628/93/1087 | 15.2/7.9/1.6/26.2 | 6 | 0.88/0.62 | 1.84 | 0 | 0 | 0 |
+| cce960e, 3 | refresh | 1.4/18.6/2.9/22.9 | 7/404/71/482 | 0.2/4.8/0.9/6.0 | 3 | 0.94/0.62 | 1.79 | 0 | 0 | 0 |
+| cce960e, 3 | preemption | 1.3/32.8/2.7/36.8 | 6/698/67/770 | 0.1/7.9/1.5/9.6 | 3 | 0.93/0.62 | 1.87 | 0 | 0 | 16 |
+
+The cold start is 1.4 times as fast, nearly all through its import. **A refresh's training takes a third more core-seconds than in 0.3.0, with the same rounds**, and with preemption 37% more, in fewer rounds.
+In the cold job, the median worker's statistics took 2.2 to 2.5 s against 1.4 to 1.5, and its pass in round 3 took 1.0 to 1.1 s against 0.8 to 0.9. The refreshes were not profiled.
+The stages `undisturbed` and `audit` did not run.
