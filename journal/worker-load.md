@@ -36,7 +36,7 @@ Each gain is that of its stage in the two profiles, unless it has a unit.
 | Each second, the event loop sorted all block keys | Only after a change | 4% of a core while idle |
 | Every worker decodes all columns and the whole model | Runs of one-byte varints use vector instructions; a kernel sums the gaps; a sample bounds the frequent columns | In ns per column, alone: positions 6.9 to 1.8, model 7.5 to 5.1, frequent columns 9.2 to 3.4 |
 | An audit adds 10 GB of anonymous memory to the job's, which is 22 GB after a cold start | An audit frees the ranked copies, and none are made during it | 8.9 GB, by calculation: no audit directly followed a cold start |
-| After a job that ended with an evaluation, the servers kept the last **base**, so every warm start read and decoded all shards again | They keep the last result | 14% of a server's samples in the statistics. It followed cc841414, and was not measured afterwards |
+| After a job that ended with an evaluation, the servers kept the last **base**, so every warm start read and decoded all shards again | They keep the last result | It followed cc841414. At a tenth of the size, f8036198 has 19.7 and 20.7 server core-seconds in two refreshes against 22.8 and 23.4, but also 9% fewer in the cold job. `push` fell from 1.6 to 1.9 s to 0.05, and `sum` rose as much on busier cores |
 
 Wrong guess: that the 8.7 s before the first pass at a tenth of the size were a compilation. They were the ranked copies. `py-spy --native` slowed the worker fivefold, and its profile was useless.
 
