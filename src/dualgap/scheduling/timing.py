@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from dualgap.membership.liveness import IDLE_ABSENCE_SECONDS
 from dualgap.scheduling.throughput import NOISE_SECONDS
@@ -29,6 +29,14 @@ def extrapolate_seconds(result: WorkerResult) -> float:
     """Return the time that the worker needs for a complete attempt."""
     factor = 1 / max(result.completed_fraction, 1e-6)
     return sum(result.phase_seconds.values()) + (factor - 1) * result.phase_seconds["pass"]
+
+
+def list_overdue_workers(reports: Mapping[str, WorkerResult]) -> list[str]:
+    """Return those whose complete attempt would end over a round deadline after the median."""
+    seconds = {key: extrapolate_seconds(report) for key, report in reports.items()}
+    median = statistics.median_low(seconds.values())
+    max_seconds = median + max(MIN_DEADLINE_SECONDS, ROUNDS_PER_DEADLINE * median)
+    return [key for key, value in seconds.items() if value > max_seconds]
 
 
 def compute_deadline(median_seconds: float, pending_count: int, worker_count: int) -> float:

@@ -3,7 +3,7 @@
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Sequence
 
 from dualgap.coordinator.jobs.block_loader import BlockLoader
 from dualgap.coordinator.state.node_registry import RESTART_SECONDS
@@ -22,7 +22,7 @@ from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.assignment import BALANCE_TOLERANCE, BlockAssignment
 from dualgap.scheduling.history import find_block_ids
 from dualgap.scheduling.throughput import MIN_SHARE, AttemptTime
-from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum
+from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum, list_overdue_workers
 from dualgap.training.attempt import Attempt
 from dualgap.training.block_table import BlockTable
 from dualgap.training.manifest import DualGroup, GroupIndex, Manifest, Plan
@@ -180,13 +180,17 @@ class WorkerPool:
             selected_ids, groups = attempt.selected_ids.get(worker_id), attempt.groups[worker_id]
             if not selected_ids or len(selected_ids) == sum(len(item.block_ids) for item in groups):
                 times[worker_id] = _split_seconds(report, share)
-        missed_ids: Set[str] = set()
+        is_statistics = attempt.request.phase == "statistics"
+        replaced_ids = attempt.divided_ids - attempt.included.keys() if is_statistics else set()
+        # The times of a few blocks give no speed, but backup tasks show which owner was late.
+        missed_ids = replaced_ids
         if has_speeds := len(times) >= max(1, quorum):
             self._throughput.record_attempt(times, deadline_seconds)
             missed_ids = attempt.groups.keys() - attempt.reports
-        elif attempt.request.phase == "statistics":
-            # The times of a few blocks give no speed, but backup tasks show which owner was late.
-            missed_ids = attempt.divided_ids - attempt.included.keys()
+            # Rows that the first pass omits cost two rounds, so this awaits no second attempt.
+            for key in list_overdue_workers({key: attempt.reports[key] for key in times}):
+                if key in replaced_ids:
+                    self._throughput.set_speed(key, MIN_SHARE)
         missed_delay = MISSED_ROUNDS * self._timing.get_round_seconds() / deadline_seconds
         for key in filter(self.shares.get, sorted(missed_ids)):
             if key in members and members[key].last_answered_time > self._attempt_time:
