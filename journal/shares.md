@@ -31,7 +31,7 @@ In the assignment alone, 95% of one lost worker's blocks of 8 go to their spare 
 
 | Mechanism | Rule |
 |---|---|
-| Share | In proportion to the worker's speed, from 0.05 to 1.3 times the median. It changes once the delays of at least two consecutive attempts add up to a deadline. An added worker gets its share at once, and the owners keep working until it has loaded it |
+| Share | In proportion to the worker's speed, from 0.05 to 1.3 times the median. It changes once the delays of at least two consecutive attempts add up to a deadline, and an attempt without a report suggests the minimum. It falls to the minimum at once if others have finished its statistics, and its partial report extrapolates to over four times the median and a delay of 1 s. An added worker gets its share at once, and the owners keep working until it has loaded it |
 | Late workers | Once two thirds have reported, the others get the median time multiplied by `1 + 1.5 * pending / finished`, and more if they have more rows. The previous passes give a first limit. A pass then takes their partial work, and closes without it after that margin again, and after at least 0.5 s. In a scan, backup tasks start at 1.5 times the median, or when an owner fails or finds itself over twice as slow |
 | Round deadline | Three median rounds plus the time to reload 30% of the rows; at least 1 s, and at least twice the minimum time of an absence |
 | Absence | No heartbeat for half a deadline, or for 4 s. The minimum is three heartbeat intervals (0.45 s up to 75 nodes, 3 s from 500), and more when all heartbeats are late |
@@ -77,12 +77,53 @@ in two runs each, and with 8 rounds or fewer. 200 workers certified each of the 
 
 ## Targets that were missed
 
+The first two describe 79eaa70. [A later section](#a-worker-that-becomes-slow) has their changes.
+
 - **A worker that becomes slow with the job** costs 1.57 times, against 1.2. The statistics and the first pass are needed to tell it from a passing delay. It completes
   a tenth of that pass, which costs one to three rounds, and then renumbers its remaining rows at a fifth of the speed. In later jobs it costs nothing measurable.
   Moving its rows after the statistics would also move those of every briefly slow worker. Not tried: letting the workers that finished its statistics run its first pass.
 - **Warm jobs** have two or three rounds, so one more round and the move cost 1.6 to 2.4 times.
 - **Workers that go silent** keep their blocks for a deadline, so four passes omitted the rows of 2 paused workers of 8. That job took 7 rounds and 1.7 times as long (one run, on a loaded machine).
   The undisturbed job before it took 7 rounds too, instead of the usual 5. Whether interrupted passes or the placement from old caches caused that was not examined.
+
+## A worker that becomes slow
+
+The runs have 13M rows in 42,000 blocks, on 8 cores of a machine with a load average of 45 to 95 on the others. An undisturbed L2 job takes 5.1 to 5.9 s and 5 rounds.
+One worker 5x slower took 8.7, 9.7, 11.0 and 13.3 s, in 7 to 9 rounds. Release 0.3.0 took 6.2, 5.4 and 5.5 s.
+
+The guess was that the move costs more than it gains. It does not: the receivers lose 0.3 s, once. The cost was rows that miss passes. In one trace, the slow worker sent no report in the statistics and five passes.
+A job ends three or four passes after the last rows get their first one.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Reading the duals that backup tasks had staged took several Python steps and one array per block: 1.1 s on the slow worker. Its heartbeats stalled for up to 0.67 s, so passes closed without it | The duals of a group are compacted together, and adjacent ranges are merged | A receiver's phase `load` fell from 0.09 to 0.14 s to 0.05 to 0.09 s. The job's time stayed within its noise |
+| A missed attempt suggested a quarter of the share. The worker then rebuilt its square sums, missed up to four more passes, and a second move followed | It suggests the minimum. Too small a share costs 2% of the capacity, and too large a one costs rounds | One move, and a complete pass after it. 10.0, 8.7 and 6.9 s (7, 7 and 5 rounds) |
+| The statistics of a warm start cover a few blocks, and so measured nothing. Two passes omitted the rows | They count as a missed attempt for an owner that backup tasks have replaced | One pass omits them. 5.0 and 5.4 s in 3 rounds, against 3.7 and 4.1 undisturbed |
+| The first pass of a cold start still omitted an eighth of the rows, which costs two rounds, and often a Gram matrix or a calibration. Release 0.3.0 moved them during the statistics | Statistics that extrapolate to a delay of over a deadline suffice | 6.7 and 6.9 s (6 and 5 rounds) |
+
+**The last change is a trade-off.** A worker that is slow only in the statistics loses its rows, and regains them in two more moves. With another slow worker in each round, jobs took 8.8 and 9.8 s with the rule,
+and 8.4 and 9.6 s without it (commit 9ae4ad9d), in separate series. The rule gains about 1.9 s for a lasting delay. It needs a partial report, so a worker that is only silent keeps its blocks.
+A pause that covers three quarters of the statistics and ends before the backup tasks can still trigger it.
+
+| Tried | Result |
+|---|---|
+| Taking the speed only from attempts with a report | The statistics gave 0.17 to 0.20, which omits the fixed work of a pass. The worker missed one or two more passes: 9.9 and 12.1 s |
+| Starting the deadline for an eviction at a warm start's late statistics | In the simulator, a worker that was 5x slower was evicted after one pass |
+
+Not changed: a missed attempt counts only if a heartbeat was answered during it. A worker whose heartbeats stalled for whole passes thus missed three before its share fell, in one of about 15 runs (12.9 s).
+
+## An undisturbed job against 0.3.0
+
+Alternating on the same 8 cores, the L2 job took 6.0, 5.5 and 5.1 s, and 4.8, 4.6 and 4.7 s at 0.3.0. The earlier 9.7 against 5.5 s was mostly contention, but **the job is 1.18 times slower.**
+
+| Seconds | Planning and loads | Statistics | A pass | The rest of its round | The last evaluation |
+|---|---|---|---|---|---|
+| 0.3.0 | 0.07 to 0.10 | 0.56 to 0.66 | 0.55 to 0.72 | About 0.15 | 0.33 |
+| Now | 0.13 to 0.45 | 0.72 to 0.93 | 0.63 to 0.84 | About 0.17 | 0.44 to 0.53 |
+
+The kernels have 84% of a worker's samples, and most of the difference: they decode packed rows ([row-pass.md](row-pass.md#results)). With 200,000 features the numbering stays in the cache, so no ranked copy is made.
+The traces of undisturbed jobs show no new numbering, move, backup task or interrupted pass. The duals take 2% of the samples. Whether blocks of 300 rows slow the kernels was not isolated.
+The longer loads follow a job that has moved blocks, because their former owners then subtract their square sums. The first job on restarted workers does that: faster loaders take up to a quarter of another's blocks, and return them after the statistics.
 
 ## Mistakes
 
@@ -107,4 +148,4 @@ or to `tests/scheduling`:
 | `test_loads_set_the_share_until_the_first_attempt`, `test_imbalance_counts_only_the_costs_beyond_the_tolerance` | Nowhere: loads set no share, and imbalance is not accumulated |
 
 `test_lasting_differences_in_speed_are_equalized` now allows 16 attempts instead of 9, because a small delay must add up to a deadline. `test_only_faster_workers_receive_the_surplus_of_a_slow_one`
-has smaller differences, to match the tolerance of 15%.
+has smaller differences, to match the tolerance of 15%. `test_missed_attempts_lower_the_share` expects the minimum share instead of 0.25.
