@@ -103,14 +103,16 @@ async def read_duals(
     timeout: float,
 ) -> dict[int, Duals]:
     """Return the duals of each block of groups by block id. blocks is indexed by block id."""
-    links = [(group, location) for group in groups for location in group.chain]
-    indices = await blobs.get_ranges([location for _, location in links], timeout)
-    selected: list[tuple[DualChunk, dict[int, list[int]]]] = []
-    ranges = []
-    for (group, location), index in zip(links, indices, strict=True):
+    links = []
+    for group in groups:
         block_ids: dict[int, list[int]] = {}
         for block_id in group.block_ids:  # A key may be both current and retired.
             block_ids.setdefault(blocks[block_id].key, []).append(block_id)
+        links += [(block_ids, location) for location in group.chain]
+    indices = await blobs.get_ranges([location for _, location in links], timeout)
+    selected: list[tuple[DualChunk, dict[int, list[int]]]] = []
+    ranges = []
+    for (block_ids, location), index in zip(links, indices, strict=True):
         for chunk in msgspec.msgpack.decode(index, type=DualIndex).chunks:
             if not block_ids.keys().isdisjoint(chunk.block_keys):
                 selected.append((chunk, block_ids))
