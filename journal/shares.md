@@ -122,8 +122,8 @@ Alternating on the same 8 cores, the L2 job took 6.0, 5.5 and 5.1 s, and 4.8, 4.
 | Now | 0.13 to 0.45 | 0.72 to 0.93 | 0.63 to 0.84 | About 0.17 | 0.44 to 0.53 |
 
 The kernels have 84% of a worker's samples, and most of the difference: they decode packed rows ([row-pass.md](row-pass.md#results)). With 200,000 features the numbering stays in the cache, so no ranked copy is made.
-The traces of undisturbed jobs show no new numbering, move, backup task or interrupted pass. The duals take 2% of the samples. Whether blocks of 300 rows slow the kernels was not isolated.
-The longer loads follow a job that has moved blocks, because their former owners then subtract their square sums. The first job on restarted workers does that: faster loaders take up to a quarter of another's blocks, and return them after the statistics.
+The traces of the timed undisturbed jobs show no new numbering, move, backup task or interrupted pass. The duals take 2% of the samples. Whether blocks of 300 rows slow the kernels was not isolated.
+The longer loads follow a job that has moved blocks, because their former owners then subtract their square sums. The first job on restarted workers does that, apparently because faster loaders take up to a quarter of another's blocks, and return them after the statistics.
 
 ## Mistakes
 
