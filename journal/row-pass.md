@@ -134,7 +134,7 @@ In a trace, `rho_scale` rose from 6 to 400 around round 400, and the dual bound 
 | The test's job on three other tables, two seeds each | 411, 253; 322, 304; 374, 355 | 472, 255; 317, 381; 394, 388 |
 | Far more features than rows, L1 only | 1,793 | 2,295 |
 | criteo and book_crossing on 4 workers; frappe on 4 and 64 | 79, 46; 18, 64 | 79, 49; 18, 63 |
-| book_crossing on 64 workers, three seeds | 65, 52, 65 | 67 with the first |
+| book_crossing on 64 workers, three seeds | 65, 52, 65 | 67, 54, 67 |
 
 goodbooks on 64 workers takes 31, 31, 31, 31, 33 and 34 rounds with six seeds of the old engine, and 31, 32, 35, 35, 35 and 35 with the new one, with any `k`. The row order explains most of that:
 
@@ -147,8 +147,8 @@ goodbooks on 64 workers takes 31, 31, 31, 31, 33 and 34 rounds with six seeds of
 
 A gap that is 2% smaller does not justify calls and chunks of four times the size.
 
-**Open:** the job of `test_random_table_with_sentinels_certifies`, with hinge loss and values of 1e10, certifies with 7 of 8 seeds in a536513, and with 3 of 8 now, with `k` = 0 or 2.
-The test's own seed takes 947 rounds. In the two failures that were traced, the dual bound stayed 0. The cause of the difference is unknown.
+**Open:** the job of `test_random_table_with_sentinels_certifies`, with hinge loss and values of 1e10, certifies with 15 of 20 seeds in a536513, and with 9 of 20 now (3 of 8 with `k` = 0).
+The test's own seed takes 947 rounds. In the two failures that were traced, the dual bound stayed 0. So few seeds do not prove a difference, and no cause was found.
 
 ## Small workers
 
