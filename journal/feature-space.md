@@ -12,8 +12,51 @@ differ from it, and what each change gained. [row-pass.md](row-pass.md) has the 
 | Aim | 15 times faster | 1.8 | 1.5 | 5 | 5 | 109, at 1.29 features per row |
 | Measured | 10.2 | 0.56 | 0.46 | 1.8 | 2.9 | 144, against 302 |
 
-The attempts below ran on an overloaded Intel machine, where the statistics were only 1.2 to 1.3 times slower than those of 0.3.0. The AMD runs were not profiled. Two likely causes are untested:
-the statistics now touch the new pages of their limbs, which 0.3.0 did in its load, and an evaluation decodes the model into an array of its own, where 0.3.0 read the records that it had prepared for the next pass.
+The attempts below ran on an overloaded Intel machine, where the statistics were only 1.2 to 1.3 times slower than those of 0.3.0. The AMD runs were not profiled.
+
+## Scaling to 8 cores
+
+On the AMD machine, a job was only 1.9 times as fast on 8 cores as on one. The guess was a serial part or false sharing in the scans, and it was wrong: with 8 threads, a scan's elapsed core time
+was within 15% of its CPU time. **The server's sum and step were two thirds of a round, and its threads waited for the GIL.** A chunk of 16,384 columns made many NumPy calls of a few microseconds.
+With 2.5M rows, its sum took 0.40 s on one core and 0.20 s on 8, and the job 17.1 and 5.2 s.
+
+These attempts ran on 8 cores of the Intel machine, whose other cores were overloaded. The rows are Criteo-like.
+
+| Attempt | Measure | Before | After |
+|---|---|---|---|
+| 1. Chunks of 65,536 columns | Elapsed core-ns per column of the sum; the step, in 16 shards | 137-143; 250-287 | 70-83; 124-152 |
+| | Voluntary context switches of that step | 13,000 | 2,800 |
+| 2. Chunks of 131,072 | The same sum; step | 70-83; 124-152 | 71-75; 127-136. Not kept |
+| 3. Kernels pack and unpack the anchor, with the same bits | The same sum; step | 70-83; 124-152 | 57-77; 107-128 |
+| 4. A scan copies its weights from the records, which the worker has set for a next pass | Elapsed core-ns per row, 10M rows | 89-96 | 15-20 |
+| 1, 3 and 4 | Seconds of a job of 4 rounds, 2.5M rows | 5.2 | 3.0-3.3 |
+| 5. Zeroed arrays from 32 MiB on are mapped, with huge pages | Serial milliseconds to allocate the limbs; the records, 2.5M rows | 68-75; 8-25 | 0; 0 |
+| 6. Each thread counts tiles in its own array | Milliseconds, 2.5M rows | 140-178 | 95-103 |
+| 7. Square sums take 262,144 ranks at a time instead of 65,536 | The same | 25-28 | 18-20 |
+| 5 to 7 | Seconds of the statistics, 2.5M rows; 10M rows | 0.38-0.41; 1.08-1.15 | 0.35-0.38; 1.03-1.11 |
+
+The milliseconds are samples of `py-spy` in two alternating runs. Attempts 5 to 7 did not measurably change a pass or a whole job. A node serves arrays of up to 1 GiB from its heap, where `calloc` cleared them
+in one thread before NumPy requested huge pages. A mapped array cannot reuse free heap, and the peak was 188 and 200 bytes per row against 186 and 190.
+
+All attempts together, on 10M rows with 17.8M features, in elapsed core-ns per row. There were two alternating runs, at load averages from 46 to 94:
+
+| | 0.3.0 | Before | After |
+|---|---|---|---|
+| A job of 4 rounds | 11,360, 12,771 | 10,445, 9,204 | 6,526, 7,347 |
+| Statistics | 568, 680 | 902, 849 | 824, 933 |
+| Pass | 376, 440 | 557, 515 | 501, 532 |
+| Last evaluation | 168, 187 | 425, 386 | 271, 418 |
+
+**Both scans remain slower than in 0.3.0.** What remains, by decreasing core-ns per row in that job:
+
+| Cost | Size | A possible remedy |
+|---|---|---|
+| The server's sum, step and encoding | About 420 in each round | One kernel for a chunk, and a summary without whole-shard arrays. A third is the encoding of the stored parts |
+| The statistics' scan | 560 once | Buckets instead of atomic additions: see the roofline. It cannot use ranked copies, which are made later |
+| Tile counts, ranked copies, columns and records before the first pass | About 380 once | The first two need no model, so they could run while the servers step. Up to 4M rows, all tiles are counted |
+| The evaluation's scan | 245 with copies, 285 without | A cheaper decoder |
+| Encoding the statistics | 190 once | Stripes |
+| Records for a pass that never follows, for which the last evaluation waits | Up to 140 once | Tell the worker that an evaluation is next. That gives up attempt 4 |
 
 ## What differs from the design
 
