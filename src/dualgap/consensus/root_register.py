@@ -42,6 +42,8 @@ RETRY_TIMEOUT = 5.0
 RETRY_INTERVAL = 0.05
 # A disk may take as long for a witness record as for the root's blob.
 WITNESS_RECORD_WRITE_TIMEOUT = 10.0
+# A new witness that fails to catch up blocks commits for up to RAISE_TIMEOUT in each attempt.
+WITNESS_CHANGE_RETRY_INTERVAL = 5.0
 # A read does not wait for an earlier one that busy witnesses delay.
 READ_OVERLAP_SECONDS = 0.01
 Prefetch = Callable[[RootPointer], object]
@@ -87,6 +89,7 @@ class RootRegister:
         self._lost_ids: set[str] = set()  # Declarations that wait, until a record is acknowledged.
         self._witness_records = WitnessClient(blobs)
         self._selector = WitnessSelector()
+        self._next_change_time = float("-inf")
         self._reads = Batcher(self._read_acknowledged_pointer, READ_OVERLAP_SECONDS)
         self._write_lock = asyncio.Lock()
         self._acknowledged_record: RootRecord | None = None  # None while the stored one is unknown.
@@ -224,6 +227,8 @@ class RootRegister:
             with contextlib.suppress(UnavailableError):
                 await self._witness_records.require_all_votes(base)
             return
+        if now < self._next_change_time:
+            return
         # A new witness must read its peers before it votes.
         witness_records = await self._witness_records.peek_witness_records(
             witness.address for witness in witnesses
@@ -241,9 +246,15 @@ class RootRegister:
             # The first record needs majorities of both groups, and the second ends the transition.
             while current.witnesses != witnesses or current.outgoing_witnesses:
                 record = current.derive_record(current.pointer, witnesses)
-                if not await self._commit_record(current, record):
+                incoming = [
+                    witness
+                    for witness in witnesses
+                    if witness not in current.witnesses and witness.address in witness_records
+                ]
+                if not await self._commit_record(current, record, incoming=incoming):
                     return
-                current = record
+                assert self._acknowledged_record is not None
+                current = self._acknowledged_record  # Unlike record, it has the stored ballot.
         logger.info("witnesses_changed node_ids=%s", [witness.node_id for witness in witnesses])
 
     async def _adapt_unanimous_witnesses(self, base: RootRecord, server_set: ServerSet) -> None:
@@ -323,10 +334,18 @@ class RootRegister:
     def _needs_ballot(self, base: RootRecord) -> bool:
         return base != self._last_proposal or self._witness_records.highest_ballot != base.ballot
 
-    async def _commit_record(self, base: RootRecord, record: RootRecord, root: bytes = b"") -> bool:
+    async def _commit_record(
+        self,
+        base: RootRecord,
+        record: RootRecord,
+        root: bytes = b"",
+        incoming: Collection[Witness] = (),
+    ) -> bool:
         """Store record, and have a quorum acknowledge it.
 
-        Return False if it certainly was not stored.
+        Return False if it certainly was not stored. The incoming witnesses receive record first,
+        so that base stays in force if one cannot catch up. Their votes are then the same as after
+        a rollback of the swap, and the next proposal needs a new ballot.
         """
         self._acknowledged_record, ballot = None, base.ballot
         if self._needs_ballot(base):
@@ -338,6 +357,12 @@ class RootRegister:
                 return False
         revision = self._witness_records.get_unanimous_revision(base)
         record = self._last_proposal = replace(record, ballot=ballot, unanimous_revision=revision)
+        try:
+            await self._witness_records.require_catch_up(record, incoming)
+        except UnavailableError as error:
+            logger.warning("witness_change_delayed error=%r", str(error))
+            self._next_change_time = get_loop_time() + WITNESS_CHANGE_RETRY_INTERVAL
+            return False
         stored, is_retry = await _retry_operation(
             lambda: swap_root_record(self._metadata, base, record, root)
         )

@@ -258,8 +258,13 @@ class WitnessClient:
 
     async def require_all_votes(self, record: RootRecord) -> None:
         """Raise UnavailableError unless every witness has caught up to the acknowledged record."""
-        witnesses = record.queried_witnesses
-        calls = [self._call_witness(item, record, NO_BALLOT, PEEK_TIMEOUT) for item in witnesses]
+        await self.require_catch_up(record, record.queried_witnesses, PEEK_TIMEOUT)
+
+    async def require_catch_up(
+        self, record: RootRecord, witnesses: Iterable[Witness], timeout: float = RAISE_TIMEOUT
+    ) -> None:
+        """Send record to witnesses, and raise UnavailableError unless each has caught up."""
+        calls = [self._call_witness(item, record, NO_BALLOT, timeout) for item in witnesses]
         for task in list(map(self._calls.start_task, calls)):  # A failure cancels no other call.
             await task
 
