@@ -55,7 +55,23 @@ round of waiting. A worker that already has rows cannot prepare in the backgroun
 
 ## Results
 
-docs/performance.md has the table, from commit 79eaa70. Seconds (rounds) of its three runs:
+At commit 79eaa70, the median and the worst of three runs, relative to the undisturbed job:
+
+| | L2, 26M rows | L1, 8M rows | Warm, 26M rows |
+|---|---|---|---|
+| Undisturbed | 9.7 s, 5 rounds | 9.9 s, 12 rounds | 4.4 s, 2 or 3 rounds |
+| A different worker 5x slower in each round | 1.44, 1.66 | 1.45, 2.17 | 1.75, 2.10 |
+| One worker 5x slower from the job's start | 1.57, 2.11 | 1.27, 1.39 | 2.40, 3.74 |
+| The same, since the previous job | 0.98, 1.15 | | |
+| One worker killed | 1.15, 1.43 | | 1.63, 2.55 |
+| One gets SIGTERM | 1.09, 1.32 | | |
+| Two killed | 1.19, 1.22 | 1.16, 1.31 | 1.85, 1.85 |
+| One replaced by an empty one every 2 rounds | 1.15, 1.48 | 1.35, 1.55 | 1.80, 1.83 |
+| Two start in round 3 | 1.17, 1.24 | | |
+| A server killed | 0.75, 0.90 | | |
+| The leader killed | 0.93, 1.13 | | |
+
+Seconds (rounds) of those runs:
 
 | Scenario | L2 | L1 | Warm |
 |---|---|---|---|
@@ -102,8 +118,12 @@ A job ends three or four passes after the last rows get their first one.
 | The first pass of a cold start still omitted an eighth of the rows, which costs two rounds, and often a Gram matrix or a calibration. Release 0.3.0 moved them during the statistics | Statistics that extrapolate to a delay of over a deadline suffice | 6.7 and 6.9 s (6 and 5 rounds) |
 
 **The last change is a trade-off.** A worker that is slow only in the statistics loses its rows, and regains them in two more moves. With another slow worker in each round, jobs took 8.8 and 9.8 s with the rule,
-and 8.4 and 9.6 s without it (commit 9ae4ad9d), in separate series. The rule gains about 1.9 s for a lasting delay. It needs a partial report, so a worker that is only silent keeps its blocks.
+and 8.4 and 9.6 s without it (commit 9ae4ad9d), in separate series. An L1 job on 6.5M rows took 10.8, 10.4 and 9.4 s with it (14, 13 and 12 rounds), and 8.5, 8.7 and 9.1 s without (12 rounds): **1.82 times the undisturbed job instead of 1.45**, against a target of 1.35.
+The rule was chosen on the L2 runs, before that measurement. It gains about 2 s for a lasting delay, which is probably more common than one that ends with the round, and was otherwise slower than in 0.3.0.
+Not tried: returning the rows in one move, after one fast attempt. It needs a partial report, so a worker that is only silent keeps its blocks.
 A pause that covers three quarters of the statistics and ends before the backup tasks can still trigger it.
+
+docs/performance.md has the final ratios. With one slow worker, L2 took 6.3, 6.6 and 6.3 s, L1 6.6, 7.2 and 6.0 s, and the warm job 4.9, 4.7 and 4.2 s, all without a further round.
 
 | Tried | Result |
 |---|---|
@@ -115,6 +135,7 @@ Not changed: a missed attempt counts only if a heartbeat was answered during it.
 ## An undisturbed job against 0.3.0
 
 Alternating on the same 8 cores, the L2 job took 6.0, 5.5 and 5.1 s, and 4.8, 4.6 and 4.7 s at 0.3.0. The earlier 9.7 against 5.5 s was mostly contention, but **the job is 1.18 times slower.**
+The L1 job on 6.5M rows took 5.9, 6.0 and 6.2 s against 5.2, 5.2 and 5.3, all in 9 rounds.
 
 | Seconds | Planning and loads | Statistics | A pass | The rest of its round | The last evaluation |
 |---|---|---|---|---|---|
