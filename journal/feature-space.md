@@ -36,16 +36,16 @@ These attempts ran on 8 cores of the Intel machine, whose other cores were overl
 | 5 to 7 | Seconds of the statistics, 2.5M rows; 10M rows | 0.38-0.41; 1.08-1.15 | 0.35-0.38; 1.03-1.11 |
 
 The milliseconds are samples of `py-spy` in two alternating runs. Attempts 5 to 7 did not measurably change a pass or a whole job. A node serves arrays of up to 1 GiB from its heap, where `calloc` cleared them
-in one thread before NumPy requested huge pages. A mapped array cannot reuse free heap, and the peak was 188 and 200 bytes per row against 186 and 190.
+in one thread before NumPy requested huge pages. A mapped array cannot reuse free heap, and the peak was 188 to 200 bytes per row against 186 to 190.
 
-All attempts together, on 10M rows with 17.8M features, in elapsed core-ns per row. There were two alternating runs, at load averages from 46 to 94:
+All attempts together, on 10M rows with 17.8M features, in elapsed core-ns per row. There were three alternating runs, at load averages from 17 to 94:
 
 | | 0.3.0 | Before | After |
 |---|---|---|---|
-| A job of 4 rounds | 11,360, 12,771 | 10,445, 9,204 | 6,526, 7,347 |
-| Statistics | 568, 680 | 902, 849 | 824, 933 |
-| Pass | 376, 440 | 557, 515 | 501, 532 |
-| Last evaluation | 168, 187 | 425, 386 | 271, 418 |
+| A job of 4 rounds | 11,360, 12,771, 10,793 | 10,445, 9,204, 7,802 | 6,526, 7,347, 6,261 |
+| Statistics | 568, 680, 544 | 902, 849, 804 | 824, 933, 832 |
+| Pass | 376, 440, 384 | 557, 515, 433 | 501, 532, 438 |
+| Last evaluation | 168, 187, 177 | 425, 386, 343 | 271, 418, 268 |
 
 **Both scans remain slower than in 0.3.0.** What remains, by decreasing core-ns per row in that job:
 
