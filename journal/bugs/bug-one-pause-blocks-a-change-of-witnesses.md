@@ -24,6 +24,9 @@ acknowledged parent and a promised ballot. It counts as the ballot's one proposa
 higher ballot. It cannot be acknowledged without a majority of the old group, which receives it only after the swap. A catch-up
 reads the same peers as before, and still precedes every vote.
 
+**Review.** A model that had not written the fix ran 162 cases with an unstored joint record, rollbacks, restarts and new leaders, without a violation. It found that a moved server, or a new id at an old address,
+is incoming and also an old voter, so that reads were briefly refused in 5 of 20 runs. Such a server now receives the record after the swap.
+
 **Tests.** `tests/consensus/test_incoming_witness.py` moves the pause at 50 times, 10 ms apart, with and without a new leader.
 
 | Code | Failures of 100 |

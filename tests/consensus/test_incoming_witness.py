@@ -9,7 +9,7 @@ from dualgap.consensus.stored_record import read_root_record
 from dualgap.consensus.witness_selection import REPLACEMENT_DELAY
 from dualgap.errors import UnavailableError
 from tests.consensus.test_root_register import advance_pointer, run_maintenance
-from tests.storage.fakes import MemoryCluster, use_virtual_time
+from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 
 
 async def list_witness_ids(cluster):
@@ -61,3 +61,36 @@ async def test_one_maintenance_pass_stores_both_records_of_a_change():
     await register.maintain_witnesses()
     assert await list_witness_ids(cluster) == ["s0", "s2", "s3"]
     assert not (await read_root_record(cluster.metadata)).outgoing_witnesses
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("kind", ["moved", "new_id"])
+@use_virtual_time
+async def test_reads_succeed_while_a_witness_changes_its_address_or_id(kind, seed):
+    cluster = MemoryCluster(3, seed=seed)
+    cluster.metadata.latency = 0.003
+    register = cluster.create_register()
+    pointer = await advance_pointer(register, 2)
+    if kind == "moved":
+        disk = cluster.disks["s1"].copy_durable_state()
+        cluster.stop_server("s1")
+        del cluster.servers["s1"]
+        cluster.start_server("s9", disk, "s1")
+    else:
+        cluster.start_server("s1", MemoryDisk(), "s9")
+    await register.maintain_witnesses()
+    await asyncio.sleep(4)
+    errors = []
+
+    async def read_pointer(delay):
+        await asyncio.sleep(delay)
+        try:
+            assert await cluster.create_register().read_pointer() == pointer
+        except UnavailableError as error:
+            errors.append((delay, str(error)))
+
+    await asyncio.gather(
+        register.maintain_witnesses(), *(read_pointer(step / 1000) for step in range(80))
+    )
+    assert (await read_root_record(cluster.metadata)).epochs
+    assert not errors

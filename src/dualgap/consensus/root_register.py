@@ -246,10 +246,10 @@ class RootRegister:
             # The first record needs majorities of both groups, and the second ends the transition.
             while current.witnesses != witnesses or current.outgoing_witnesses:
                 record = current.derive_record(current.pointer, witnesses)
+                # A moved or replaced server also votes on current, so it waits for the swap.
+                voting = set(map(self._witness_records.resolve_address, current.witnesses))
                 incoming = [
-                    witness
-                    for witness in witnesses
-                    if witness not in current.witnesses and witness.address in witness_records
+                    item for item in witnesses if item.address in witness_records.keys() - voting
                 ]
                 if not await self._commit_record(current, record, incoming=incoming):
                     return
