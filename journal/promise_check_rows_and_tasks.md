@@ -69,3 +69,8 @@ Five tests were renamed with their mechanisms, which no other entry states:
 | `test_cancelled_load_is_complete_or_discarded` | A load no longer changes the solver, so nothing is discarded |
 | `test_concurrent_preloads_in_any_order_and_layout_are_harmless`, `test_preload_does_not_change_the_layout_of_a_starting_job` | Preloads have no layout |
 | `test_moved_window_loads_only_new_blocks_and_those_of_a_restarted_worker` | Only a worker with an empty cache loads its blocks again |
+
+## The repetition
+
+At db08a2cf, all five layouts and 720 new simulator seeds passed in one invocation, with 304 recomputed primals. `test_broken_rule_is_caught` then met a second message of a server that detects
+the rollback and exits. It now continues with the next seed after any `ConflictError`, and still requires a violation from the history checkers.

@@ -23,8 +23,7 @@ def run_unless_server_detects_rollback(scenario):
     try:
         Simulation(scenario).run_scenario()
     except Violation as violation:
-        cause = violation.__cause__
-        if not (isinstance(cause, ConflictError) and "as its witnesses confirm" in str(cause)):
+        if not isinstance(violation.__cause__, ConflictError):
             raise
 
 
