@@ -56,3 +56,11 @@ Importing and loading cached kernels takes 1.0 s, and 1.15 s at a536513.
 - After a start with an empty cache, no kernel compiled during two jobs, an evaluation or an audit. The first import of a LIBSVM file took 17 s. The parsers'
   fork server compiles the hashing kernels for any format, because it serves all later imports of its client.
 - Servers and coordinators compile the row kernels too, and the kernels of a shard compile for 7 s after the parallel part.
+
+## Two closures were linked as one
+
+A full test run with a partly filled cache had 15 failures of convergence, and the same source passed with another cache. Swapping cache files showed that only the pass differed, and its code
+lacked one of the closures of `vectors._register_operator`. A symbol has a function's name, its argument types and an id that Numba counts from 1 in each process. Subroutines that two processes had
+cached could therefore give two operators one symbol, and the linker kept one. Unoptimized subroutines still call such closures, where optimized ones had usually inlined them.
+The first guess was a stale cache file. The ids are now random, also in forked processes, and the cache's version covers its own module. `test_kernel_symbols.py` reproduces the wrong result with three processes.
+Whether earlier releases could meet this was not examined.

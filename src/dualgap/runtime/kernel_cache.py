@@ -8,6 +8,7 @@ import inspect
 import logging
 import pickle
 import re
+import secrets
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -15,12 +16,15 @@ from typing import Any
 
 import numba
 import xxhash
-from numba.core import caching, serialize
+from numba.core import bytecode, caching, serialize
 from numba.core.runtime import rtsys
 
 logger = logging.getLogger(__name__)
 
 _CHECKSUM_SIZE = 16
+# A symbol has a function's name, its argument types and this id, which Numba counts from 1 in each
+# process. Two closures in the cached code of two processes could then be linked as one function.
+bytecode.FunctionIdentity._unique_ids = iter(lambda: secrets.randbits(62), None)
 
 
 def enable_caching(kernel: Any, name_suffix: str = "") -> None:
@@ -53,7 +57,8 @@ class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
         super().__init__(function)
         locator = caching.UserProvidedCacheLocator if numba.config.CACHE_DIR else _ReadOnlyLocator
         directory = locator(function, inspect.getfile(function)).get_cache_path()
-        version = f"{numba.__version__} {_compute_source_digest(function.__module__)}"
+        digests = map(_compute_source_digest, (__name__, function.__module__))
+        version = " ".join([numba.__version__, *map(str, digests)])
         name = self._impl.filename_base + name_suffix
         self._cache_file = _CodeFiles(directory, self.cache_path, name, version)
 
