@@ -116,6 +116,8 @@ class StepParameters(msgspec.Struct, frozen=True):
 
     The workers' momenta cancel only if their last changes sum to that of v. If some have left
     since, the others multiply theirs by change_scale.
+
+    probes are the repairs at which reports have probe_sums; see certificate/probes.py.
     """
 
     kind: StepKind
@@ -127,6 +129,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     change_scale: float = 1.0
     resets_metric: bool = False
     drift_shifts: bytes = b""
+    probes: tuple[DualRepair, ...] = ()
 
     @property
     def is_statistics(self) -> bool:
@@ -163,6 +166,10 @@ class WorkerReport(msgspec.Struct, frozen=True):
     is that of one of the worker's blocks. frequent_sums has two float32 rows for the frequent
     columns: the change of v, and S_kj / S_j. constant_loss_sum is the constant model's loss on the
     rows that a warm start's statistics added.
+
+    probe_sums has DUAL_SUM and DUAL_MAGNITUDE for each probe. They are of the new duals after a
+    complete pass, and of the base's duals in the completed blocks after an evaluation. After an
+    interrupted pass they are the change of DUAL_SUM, and the sum of both magnitudes.
     """
 
     row_count: int
@@ -177,6 +184,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     block_key: int | None = None
     frequent_sums: bytes = b""
     constant_loss_sum: float = 0.0
+    probe_sums: tuple[float, ...] = ()
 
 
 class ShardReduction(NamedTuple):
