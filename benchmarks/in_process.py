@@ -124,7 +124,7 @@ class InProcessJob:
         """Return the weights and the intercept, by default of the head."""
         version, weights = version or self.head, np.zeros(self.problem.feature_count)
         for shard in version.shards:
-            features = shard.columns.positions.astype(int) * self.problem.shard_count + shard.index
+            features = self.problem.layout.find_features(shard.index, shard.columns.positions)
             weights[features] = shard.weights
         intercept, pairs = get_dense_model(self.problem, version.state)
         weights[list(self.problem.dense_features)] = [weight for _, weight in pairs]

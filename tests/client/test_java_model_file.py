@@ -17,9 +17,9 @@ def test_java_model_reads_segments_and_refuses_corruption(shared_client, unique_
     shared_client.train_model(unique_name, unique_name)
     weights = np.arange(5000) % 5 * np.random.default_rng(0).normal(size=5000)
     weights[::2] = np.round(weights[::2] * 64) / 64
-    builder = WeightBuilder(len(weights), segment_count=3)
+    builder = WeightBuilder(len(weights), segment_count=3, stripe_bits=6)
     for segment in range(3):
-        features = np.flatnonzero((np.arange(len(weights)) % 3 == segment) & (weights != 0))
+        features = np.flatnonzero((np.arange(len(weights)) // 64 % 3 == segment) & (weights != 0))
         builder.add_part(builder.encode_part(features, weights[features]))
     metadata, path = shared_client.download_model(unique_name).metadata, tmp_path / "model.sparse"
     save_model(path, Model(builder.create_weights(), 0.0, metadata))

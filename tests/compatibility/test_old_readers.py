@@ -3,6 +3,7 @@
 import pytest
 
 from dualgap import ModelReader, ReadOptions
+from dualgap.checkpoints.stored_models import read_weight_index
 from dualgap.errors import FormatVersionError
 from dualgap.storage import records
 from dualgap.transport.versions import READER_REQUESTS
@@ -34,6 +35,20 @@ def test_old_reader_follows_a_model_of_a_table(
             predictions = reader.predict_table(TABLE).tolist()
             assert call_method("predict_table", TABLE) == predictions
             assert len(set(predictions)) > 5
+
+
+def test_old_reader_loads_striped_shards(shared_client, call_method, unique_name, tmp_path):
+    path = tmp_path / "rows.libsvm"
+    lines = (f"{index % 2} {2 * index + 1}:1 {2 * index + 2}:1\n" for index in range(75_000))
+    path.write_text("".join(lines))
+    shared_client.import_files(unique_name, [path])
+    version = shared_client.train_model(unique_name, unique_name)
+    weights = shared_client.download_model(unique_name).weights
+    index = shared_client._run_coroutine(
+        read_weight_index(shared_client._connection.blobs, version)
+    )
+    assert (len(index.parts), index.stripe_bits) == (2, 10)
+    assert call_method("download_weights", unique_name) == weights.tolist()
 
 
 def test_each_reader_request_is_served_to_the_old_code(

@@ -14,6 +14,7 @@ import pytest
 from dualgap.errors import InvalidInputError
 from dualgap.model import sparse_weights
 from dualgap.model.model_file import decode_model, load_model, save_model
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.model.sparse_weights import KeyOrderError, WeightBuilder, convert_dense_array
 from tests.formats.comparison import create_model, encode_model
 
@@ -29,16 +30,19 @@ def create_dense_weights(feature_count, density, exception_share):
     return np.where(generator.random(feature_count) < density, weights, 0.0)
 
 
-def create_sparse_weights(dense, segment_count):
-    builder = WeightBuilder(len(dense), segment_count)
+def create_sparse_weights(dense, segment_count, stripe_bits=0):
+    builder = WeightBuilder(len(dense), segment_count, stripe_bits)
+    find_shards = ShardLayout(segment_count, stripe_bits).find_shards
     features = np.flatnonzero(dense.view(np.uint64))
     for segment in range(segment_count):
-        for part in np.array_split(features[features % segment_count == segment], 3):
+        for part in np.array_split(features[find_shards(features) == segment], 3):
             builder.add_part(builder.encode_part(part, dense[part]))
     return builder.create_weights()
 
 
-@pytest.fixture(params=[(1, 1), (1025, 1), (70_001, 7), (5, 9)], ids=str)
+@pytest.fixture(
+    params=[(1, 1), (1025, 1), (70_001, 7), (5, 9), (70_001, 7, 10), (3000, 5, 3)], ids=str
+)
 def shape(request, monkeypatch):
     monkeypatch.setattr(sparse_weights, "BATCH_SIZE", 2**12)
     monkeypatch.setattr("dualgap.model.dense_file.BATCH_SIZE", 1000)
@@ -55,7 +59,7 @@ def test_every_form_has_the_same_bits(
     monkeypatch.setattr(sparse_weights, "MAX_DENSE_FEATURE_COUNT", max_dense_count)
     monkeypatch.setattr(sparse_weights, "MAX_SCORING_DENSE_FEATURE_COUNT", max_dense_count)
     dense = create_dense_weights(shape[0], density, exception_share)
-    weights, expected = create_sparse_weights(dense, shape[1]), dense.tobytes()
+    weights, expected = create_sparse_weights(dense, *shape[1:]), dense.tobytes()
     assert weights.take(np.arange(len(dense) + 2000)).tobytes() == expected + bytes(16_000)
     assert np.array(list(map(weights.get_weight, range(len(dense))))).tobytes() == expected
     assert weights.compute_norms() == convert_dense_array(dense).compute_norms()
@@ -93,14 +97,14 @@ def test_builder_refuses_keys_that_do_not_ascend(parts):
 
 def test_sparse_file_follows_its_documentation():
     dense = create_dense_weights(5000, 0.2, 0.1)
-    model = dataclasses.replace(create_model([]), sparse_weights=create_sparse_weights(dense, 3))
+    model = dataclasses.replace(create_model([]), sparse_weights=create_sparse_weights(dense, 3, 6))
     stream = io.BytesIO(content := encode_model(model, ".sparse"))
 
     def read_numbers(code, count):
         return struct.unpack(f"<{count}{code}", stream.read(count * struct.calcsize(code)))
 
     assert stream.read(8) == b"DGSPARSE"
-    version, feature_count, segment_count, metadata_length = read_numbers("i", 4)
+    version, feature_count, segment_count, stripe_bits, metadata_length = read_numbers("i", 5)
     assert (version, *read_numbers("d", 1)) == (1, model.intercept)
     assert stream.read(metadata_length).startswith(b'{"model":"clicks"')
     keys = [0]
@@ -110,7 +114,8 @@ def test_sparse_file_follows_its_documentation():
     length, actual = 1024 * -(-feature_count // (1024 * segment_count)), np.zeros(feature_count)
     for key, code in zip(keys, read_numbers("H", len(keys)), strict=True):
         value = (-1) ** (code >> 15) * (512 + code % 512) * 2.0 ** ((code >> 9) % 64 - 49)
-        feature = key % length * segment_count + key // length
+        stripe, offset = divmod(key % length, 2**stripe_bits)
+        feature = (stripe * segment_count + key // length) * 2**stripe_bits + offset
         actual[feature] = value if code < 0xFE00 else read_numbers("d", 1)[0]
     assert actual.tobytes() == dense.tobytes()
     assert (read_numbers("I", 1), stream.read()) == ((zlib.crc32(content[:-4]),), b"")

@@ -140,7 +140,7 @@ class Reference:
                 np.transpose(binary.limbs),
                 np.transpose(valued.limbs),
             )
-            features = binary.indices.astype(int) * problem.shard_count + shard.index
+            features = problem.layout.find_features(shard.index, binary.indices.astype(int))
             actual.update(zip(features.tolist(), limbs.tolist(), strict=True))
         assert actual == expected
 

@@ -176,7 +176,7 @@ class Job(InProcessJob):
         intercept, pairs = get_dense_model(self.problem, version.state)
         weights = dict(pairs)
         for shard in version.shards:
-            features = shard.columns.positions.astype(int) * self.problem.shard_count + shard.index
+            features = self.problem.layout.find_features(shard.index, shard.columns.positions)
             weights.update(zip(features.tolist(), shard.weights, strict=True))
         return weights, intercept
 

@@ -124,7 +124,7 @@ async def read_shard_weights(
         blobs,
         index,
         index.parts if index else (),
-        lambda features: features % problem.shard_count == shard_index,
+        lambda features: problem.layout.find_shards(features) == shard_index,
     )
 
 

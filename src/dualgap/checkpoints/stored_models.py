@@ -19,6 +19,7 @@ from dualgap.errors import (
 )
 from dualgap.migrations.solver_state.versions import derive_weights
 from dualgap.model.linear_model import Certificate, Model, ModelMetadata
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.model.sparse_weights import (
     Integers,
     KeyOrderError,
@@ -153,7 +154,7 @@ async def _read_weights(
     parts, count = index.parts, max(1, len(index.parts))
     for segment_count, ordered in (count, parts), (1, parts), (count, parts[1:] + parts[:1]):
         with contextlib.suppress(KeyOrderError):
-            builder = WeightBuilder(index.feature_count, segment_count)
+            builder = WeightBuilder(index.feature_count, segment_count, index.stripe_bits)
             await _add_parts(builder, ordered, index.extra_weights, read_part, reserve_memory)
             return await run_blocking(builder.create_weights)
     raise FormatVersionError("the parts of the weights have an order that this release cannot read")
@@ -167,7 +168,8 @@ async def _add_parts(
     reserve_memory: Callable[[int], None],
 ) -> None:
     def convert_part(part_index: int, content: Buffer) -> list[WeightPart]:
-        extras = sorted(pair for pair in extra_weights if pair[0] % len(parts) == part_index)
+        layout = ShardLayout(len(parts), builder.layout.stripe_bits)
+        extras = sorted(pair for pair in extra_weights if layout.find_shards(pair[0]) == part_index)
         batches = []
         for features, values in iterate_weight_part(content):
             count = bisect(extras, (features[-1], math.inf)) if len(features) else len(extras)

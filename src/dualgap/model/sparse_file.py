@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from dualgap.model.linear_model import Model, ModelMetadata, validate_format_version
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.model.sparse_weights import (
     BATCH_SIZE,
     SparseWeights,
@@ -22,8 +23,8 @@ from dualgap.model.sparse_weights import (
 from dualgap.model.weight_codes import ESCAPE_CODE
 
 MAGIC = b"DGSPARSE"
-# The magic, format_version, feature_count, segment_count, the metadata's length and the intercept.
-_HEADER = struct.Struct("<8s4Id")
+# The magic, format_version, feature_count, the layout, the metadata's length and the intercept.
+_HEADER = struct.Struct("<8s5Id")
 # The levels above the directory, which make the file's size independent of feature_count.
 _UPPER_LEVEL_COUNT = 5
 _CRC_RESIDUE = 0x2144DF1C  # The CRC-32 of any bytes that end with their own little-endian CRC-32.
@@ -32,7 +33,7 @@ _CRC_RESIDUE = 0x2144DF1C  # The CRC-32 of any bytes that end with their own lit
 def encode_envelope(model: Model) -> tuple[bytes, bytes]:
     """Return the bytes before and after the weights."""
     weights, metadata = model.sparse_weights, msgspec.json.encode(model.metadata)
-    counts = weights.feature_count, weights.segment_count, len(metadata)
+    counts = weights.feature_count, *weights.layout, len(metadata)
     prefix = _HEADER.pack(MAGIC, model.metadata.format_version, *counts, model.intercept) + metadata
     checksum = zlib.crc32(prefix)
     for chunk in iterate_weights(weights):
@@ -71,11 +72,12 @@ def read_model(stream: BinaryIO) -> Model:
         return array
 
     fields = _HEADER.unpack(stream.read(_HEADER.size))
-    _, version, feature_count, segment_count, metadata_length, intercept = fields
+    _, version, feature_count, segment_count, stripe_bits, metadata_length, intercept = fields
+    layout = ShardLayout(segment_count, stripe_bits)
     validate_format_version(version)
     metadata = msgspec.json.decode(read_array(np.uint8, metadata_length).data, type=ModelMetadata)
     indices: NDArray[Any] = np.zeros(1, np.int64)
-    directory = np.zeros(segment_count * count_entries(feature_count, segment_count), np.uint32)
+    directory = np.zeros(segment_count * count_entries(feature_count, layout), np.uint32)
     for _ in range(_UPPER_LEVEL_COUNT):
         indices = list_bits(indices, read_array(np.uint32, len(indices)))
     directory[indices] = read_array(np.uint32, len(indices))
@@ -86,4 +88,4 @@ def read_model(stream: BinaryIO) -> Model:
     if stream.tell() != stop:
         raise ValueError("it has bytes after the weights")
     arrays = WeightArrays(directory, words, codes, exceptions)
-    return Model(SparseWeights(feature_count, segment_count, arrays), intercept, metadata)
+    return Model(SparseWeights(feature_count, layout, arrays), intercept, metadata)

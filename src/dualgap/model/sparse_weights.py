@@ -1,7 +1,7 @@
 """The weights of a model in memory: 2 bytes for each nonzero one, and two levels of bitmaps.
 
-Segment s has the features s, s + segment_count, ..., as a shard does, so that loading a model
-concatenates its stored parts and never sorts them. A feature's key is its index in that order.
+Segment s has the features of shard s of a ShardLayout, so that loading a model concatenates its
+stored parts and never sorts them. A feature's key is its index in that order.
 
 A word covers 32 keys, and is stored only if one of them has a weight. The directory has one entry
 for 32 words. Both are uint64: a bitmap in the lower half, and in the upper half its rank, which is
@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from dualgap.model.shard_layout import MAX_STRIPE_BITS, ShardLayout
 from dualgap.model.weight_codes import (
     CODE_VALUES,
     ESCAPE_CODE,
@@ -60,10 +61,10 @@ class WeightArrays(NamedTuple):
 class SparseWeights:
     """An immutable vector of feature_count weights. It takes ownership of arrays.codes."""
 
-    def __init__(self, feature_count: int, segment_count: int, arrays: WeightArrays) -> None:
-        self.feature_count, self.segment_count = feature_count, segment_count
+    def __init__(self, feature_count: int, layout: ShardLayout, arrays: WeightArrays) -> None:
+        self.feature_count, self.layout = feature_count, layout
         self.nonzero_count = len(arrays.codes)
-        self._segment_length = KEYS_PER_ENTRY * count_entries(feature_count, segment_count)
+        self._segment_length = KEYS_PER_ENTRY * count_entries(feature_count, layout)
         self._directory, self._words = _add_ranks(arrays.directory), _add_ranks(arrays.words)
         self._codes, self._exceptions = arrays.codes, arrays.exceptions
         self._block_starts = _number_exceptions(arrays.codes)
@@ -75,7 +76,7 @@ class SparseWeights:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The closure of get_weight cannot be pickled."""
-        return SparseWeights, (self.feature_count, self.segment_count, self.get_arrays())
+        return SparseWeights, (self.feature_count, self.layout, self.get_arrays())
 
     @property
     def byte_count(self) -> int:
@@ -94,7 +95,7 @@ class SparseWeights:
         """Return the weights of nonnegative features, and 0 for those beyond feature_count."""
         if self._dense is not None:
             return self._dense.take(features, mode="clip")
-        shape = self.feature_count, self.segment_count, self._segment_length
+        shape = self.feature_count, *self.layout, self._segment_length
         arguments = *shape, *self._get_tables(), CODE_VALUES
         return _take_weights(features.astype(np.uint32), *arguments)
 
@@ -104,7 +105,8 @@ class SparseWeights:
         self.prepare_scoring()
         if self._dense is not None:
             return self._dense.data.__getitem__
-        segment_count, segment_length = self.segment_count, self._segment_length
+        (segment_count, stripe_bits), segment_length = self.layout, self._segment_length
+        offset_mask = (1 << stripe_bits) - 1
         tables: list[Any] = [array.data for array in (*self._get_tables(), CODE_VALUES)]
         directory, words, codes, block_starts, exceptions, values = tables
         masks = [(2 << bit) - 1 for bit in range(32)]
@@ -112,7 +114,9 @@ class SparseWeights:
 
         @functools.lru_cache(CACHED_WEIGHT_COUNT)
         def get_weight(feature: int) -> Any:
-            key = feature % segment_count * segment_length + feature // segment_count
+            stripe = feature >> stripe_bits
+            key = stripe // segment_count << stripe_bits | feature & offset_mask
+            key += stripe % segment_count * segment_length
             word, bit = directory[key >> 10], key >> 5 & 31
             if word & bits[bit]:
                 word, bit = words[(word >> 32) + (word & masks[bit]).bit_count() - 1], key & 31
@@ -148,15 +152,17 @@ class SparseWeights:
             return dense
         directory, words, codes, exceptions = self.get_arrays()
         codes = _expand_items(_expand_items(directory, words, 0), codes, UNUSED_CODE)
-        codes, values = codes.reshape(self.segment_count, -1), CODE_VALUES.copy()
+        segment_count, stripe_bits = self.layout
+        codes, values = codes.reshape(segment_count, -1, 2**stripe_bits), CODE_VALUES.copy()
         values[UNUSED_CODE] = 0.0
-        step = max(1, 2**16 // self.segment_count)  # Such a batch stays in the cache.
-        for start in range(0, math.ceil(self.feature_count / self.segment_count), step):
-            target = dense[start * self.segment_count : (start + step) * self.segment_count]
-            batch = codes[:, start : start + step].T.ravel()[: len(target)]
+        period = segment_count << stripe_bits
+        step = max(1, 2**16 // period)  # Such a batch stays in the cache.
+        for start in range(0, math.ceil(self.feature_count / period), step):
+            target = dense[start * period : (start + step) * period]
+            batch = codes[:, start : start + step].swapaxes(0, 1).ravel()[: len(target)]
             values.take(batch, out=target[: len(batch)], mode="wrap")
         segments, positions = np.divmod(np.flatnonzero(codes >= ESCAPE_CODE), self._segment_length)
-        dense[positions * self.segment_count + segments] = exceptions
+        dense[self.layout.find_features(segments, positions)] = exceptions
         return dense
 
     def compute_norms(self) -> tuple[float, float]:
@@ -178,7 +184,7 @@ class SparseWeights:
 
     def _arrange_entries(self) -> Integers:
         """Return a row for each segment. Each column then covers one range of features."""
-        return np.arange(len(self._directory)).reshape(self.segment_count, -1)
+        return np.arange(len(self._directory)).reshape(self.layout.shard_count, -1)
 
     def _split_entries(self, entries: Integers) -> Iterator[Integers]:
         """Yield ranges of the columns of entries, each with about BATCH_SIZE bits in its words."""
@@ -201,7 +207,7 @@ class SparseWeights:
         starts = self._block_starts[ranks[escapes] >> _BLOCK_BITS]
         values[escapes] = self._exceptions[starts + (codes[escapes] - ESCAPE_CODE)]
         segments = keys // self._segment_length
-        return (keys - segments * self._segment_length) * self.segment_count + segments, values
+        return self.layout.find_features(segments, keys - segments * self._segment_length), values
 
 
 class KeyOrderError(ValueError):
@@ -219,9 +225,9 @@ class WeightPart(NamedTuple):
 class WeightBuilder:
     """Concatenates parts whose keys ascend. A large bytearray grows without a copy."""
 
-    def __init__(self, feature_count: int, segment_count: int = 1) -> None:
-        self._feature_count, self._segment_count = feature_count, segment_count
-        entry_count = count_entries(feature_count, segment_count)
+    def __init__(self, feature_count: int, segment_count: int = 1, stripe_bits: int = 0) -> None:
+        self._feature_count, self.layout = feature_count, ShardLayout(segment_count, stripe_bits)
+        entry_count = count_entries(feature_count, self.layout)
         self._segment_length = KEYS_PER_ENTRY * entry_count
         self._directory = np.zeros(segment_count * entry_count, np.uint32)
         self._words, self._codes, self._exceptions = bytearray(), bytearray(), bytearray()
@@ -238,8 +244,8 @@ class WeightBuilder:
         if len(features) and not 0 <= features.min() <= features.max() < self._feature_count:
             raise ValueError(f"an index is not below feature_count={self._feature_count}")
         keys = features.astype(np.uint32, copy=False)
-        positions = keys // self._segment_count
-        keys = (keys - positions * self._segment_count) * self._segment_length + positions
+        positions = self.layout.find_positions(keys)
+        keys = self.layout.find_shards(keys) * self._segment_length + positions
         if (keys[1:] <= keys[:-1]).any():
             raise KeyOrderError("the indices do not ascend")
         word_indices, words = pack_bits(keys)
@@ -272,7 +278,7 @@ class WeightBuilder:
             np.frombuffer(self._codes, np.uint16),
             np.frombuffer(self._exceptions, np.float64),
         )
-        return SparseWeights(self._feature_count, self._segment_count, arrays)
+        return SparseWeights(self._feature_count, self.layout, arrays)
 
 
 def convert_dense_batches(feature_count: int, batches: Iterable[Floats]) -> SparseWeights:
@@ -290,8 +296,11 @@ def convert_dense_array(weights: ArrayLike) -> SparseWeights:
     return convert_dense_batches(len(values), np.array_split(values, 1 + len(values) // BATCH_SIZE))
 
 
-def count_entries(feature_count: int, segment_count: int) -> int:
+def count_entries(feature_count: int, layout: ShardLayout) -> int:
     """Return the number of directory entries of each segment."""
+    segment_count, stripe_bits = layout
+    if not 0 <= stripe_bits <= MAX_STRIPE_BITS:
+        raise ValueError(f"{stripe_bits=} is out of range")
     if not (0 <= feature_count <= MAX_FEATURE_COUNT and 0 < segment_count <= MAX_SEGMENT_COUNT):
         raise ValueError(f"{feature_count=} or {segment_count=} is out of range")
     return max(1, math.ceil(feature_count / (segment_count * KEYS_PER_ENTRY)))
@@ -352,6 +361,7 @@ def _take_weights(
     features: NDArray[np.uint32],
     feature_count: int,
     segment_count: int,
+    stripe_bits: int,
     segment_length: int,
     directory: Words,
     words: Words,
@@ -379,8 +389,10 @@ def _take_weights(
         count = min(len(keys), len(features) - start)
         for index in range(count):
             feature = np.uint32(min(features[start + index], feature_count - 1))
-            position = np.int64(feature // np.uint32(segment_count))
-            keys[index] = (feature - position * segment_count) * segment_length + position
+            stripe = np.uint32(feature >> stripe_bits)
+            quotient = np.int64(stripe // np.uint32(segment_count))
+            position = quotient << stripe_bits | feature & (1 << stripe_bits) - 1
+            keys[index] = (stripe - quotient * segment_count) * segment_length + position
         for index in range(count):
             loaded[index] = directory[keys[index] >> 10]
         for index in range(count):

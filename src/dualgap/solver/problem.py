@@ -1,8 +1,7 @@
 """The constants of a job: objective, dimensions and fixed-point scales.
 
 The solver works in sum-loss units. The intercept and dense_features form the dense block, in that
-order. Any other feature j belongs to shard j % shard_count, at position j // shard_count, so that
-the frequent features of any index range spread over all shards.
+order. Any other feature belongs to the shard that Problem.layout gives it.
 """
 
 import math
@@ -12,6 +11,7 @@ import msgspec
 
 from dualgap.errors import InvalidInputError
 from dualgap.model.objective import Objective
+from dualgap.model.shard_layout import ShardLayout, choose_stripe_bits
 from dualgap.rows.summary import (
     MAX_LARGE_COLUMN_COUNT,
     MAX_LISTED_COLUMN_COUNT,
@@ -113,6 +113,11 @@ class Problem(msgspec.Struct, frozen=True):
     solution_norms: tuple[float, float] | None = None
     tolerance_fraction: float = msgspec.field(default=_TOLERANCE_FRACTION, name="tolerance_share")
     sketched_column_count: int = 0
+    stripe_bits: int = 0
+
+    @property
+    def layout(self) -> ShardLayout:
+        return ShardLayout(self.shard_count, self.stripe_bits)
 
     @property
     def column_count(self) -> int:
@@ -254,11 +259,14 @@ def create_problem(
     column_count = max(1, estimate_column_count([summary]))
     tolerance = _choose_column_tolerance(objective, target_gap, constant_loss, column_count)
     scales = _choose_scales(summary, max_dual, max_values, tolerance, weight_headroom)
+    layout = ShardLayout(shard_count, choose_stripe_bits(feature_count, shard_count))
+    if previous is not None and previous.stripe_bits and previous.shard_count == shard_count:
+        layout = previous.layout
     keeps_sums = (
         previous is not None
         and dual_factor == 1
         and (previous.class_labels, previous.dense_features) == (class_labels, dense_features)
-        and (previous.shard_count, len(previous.scales.dense)) == (shard_count, len(scales.dense))
+        and (previous.layout, len(previous.scales.dense)) == (layout, len(scales.dense))
         and _are_scales_usable(previous.scales, scales, summary, max_values)
     )
     if previous is not None and keeps_sums:
@@ -296,6 +304,7 @@ def create_problem(
         solution_norms=solution_norms,
         tolerance_fraction=tolerance_fraction,
         sketched_column_count=column_count,
+        stripe_bits=layout.stripe_bits,
     )
 
 

@@ -27,7 +27,8 @@ BATCH_SIZE = 2**18
 class WeightIndex(msgspec.Struct, frozen=True, tag="weights"):
     """Blob: a model. Its parts have disjoint features; a feature that none lists has the weight 0.
 
-    extra_weights holds (feature, weight), and overrides the parts.
+    extra_weights holds (feature, weight), and overrides the parts. stripe_bits is that of the
+    ShardLayout of a job's parts. Release 0.3.0 ignores it, and accepts parts in any order.
     """
 
     feature_count: int
@@ -39,6 +40,7 @@ class WeightIndex(msgspec.Struct, frozen=True, tag="weights"):
     weight_sum: float
     class_labels: tuple[float, float] | None
     extra_weights: tuple[tuple[int, float], ...] = ()
+    stripe_bits: int = 0
 
 
 class _WeightPart(msgspec.Struct, frozen=True, tag="weights"):

@@ -51,7 +51,7 @@ class Plan(msgspec.Struct, frozen=True):
     factors have changed is in both.
     """
 
-    record_version: ClassVar[int] = 2
+    record_version: ClassVar[int] = 3
     job_id: str
     problem: Problem
     specification: FeatureSpecification
@@ -167,6 +167,7 @@ def create_weight_index(plan: Plan, manifest: Manifest) -> WeightIndex:
         weight_sum=problem.weight_sum / find_max_factor(plan.partitions, weightings),
         class_labels=problem.class_labels,
         extra_weights=tuple(dense_weights),
+        stripe_bits=problem.stripe_bits,
     )
 
 

@@ -82,12 +82,12 @@ class StoredWeights:
         await asyncio.sleep(0)
         return self.contents[digest]
 
-    def add_index(self, parts, extra_weights=()):
+    def add_index(self, parts, extra_weights=(), stripe_bits=0):
         digests = tuple(str(len(self.contents) + index) for index in range(len(parts)))
         for digest, features in zip(digests, parts, strict=True):
             self.contents[digest] = encode_weight_part(features, features + 0.1)
         description = Objective("squared", 0, 1, True), FeatureSpecification(), 1, 1.0, None
-        return WeightIndex(2**23, 0.0, digests, *description, extra_weights)
+        return WeightIndex(2**23, 0.0, digests, *description, extra_weights, stripe_bits)
 
     async def read_weights(self, index, features):
         async with self.cache.open_weights(index) as weights:
@@ -113,6 +113,13 @@ def test_parts_of_every_release_are_read(monkeypatch, parts):
     stored = StoredWeights()
     weights = asyncio.run(stored.read_weights(stored.add_index(parts), np.arange(3000)))
     assert weights == [feature + 0.1 if feature % 7 == 0 else 0 for feature in range(3000)]
+
+
+def test_striped_parts_are_read_with_their_extra_weights():
+    stored, parts = StoredWeights(), [FEATURES[shard == FEATURES // 64 % 3] for shard in range(3)]
+    index = stored.add_index(parts, ((1, 5.0), (70, 6.0)), stripe_bits=6)
+    weights = asyncio.run(stored.read_weights(index, np.array([0, 1, 70, 77, 2996, 2997])))
+    assert weights == [0.1, 5, 6, 77.1, 2996.1, 0]
 
 
 @pytest.mark.parametrize("batch_size", [1, 100])

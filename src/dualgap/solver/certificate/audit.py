@@ -122,7 +122,7 @@ class RowAuditor:
         factor = self._dense_factor.tobytes() if self._problem.solution_norms else b""
         dense = self._dense_sums.tobytes(), factor
         audit = RowAudit(*counts, tuple(self._row_sums.tolist()), *dense)
-        return audit, encode_statistics(self._space, self._limbs, self._problem.shard_count)
+        return audit, encode_statistics(self._space, self._limbs, self._problem.layout)
 
 
 def create_starting_shard(
@@ -155,7 +155,7 @@ def audit_shard(
         ),
         "the served weights differ from the committed ones": (
             np.array_equal(shard.columns.positions, sums.binary.indices)
-            and np.array_equal(features, positions * problem.shard_count + shard.index)
+            and np.array_equal(features, problem.layout.find_features(shard.index, positions))
             and np.array_equal(weights, shard.weights[shard.weights != 0])
         ),
     }

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Indices, Integers, Singles
 from dualgap.solver.kernels.codecs import accumulate_values
@@ -35,7 +36,8 @@ class ShardFeatures:
 
     def __init__(self, space: FeatureSpace, problem: Problem, shard: int, payload: Buffer) -> None:
         def find_columns(positions: Indices, scales: Singles) -> OwnColumns:
-            indices, locations = space.locate_features(positions * problem.shard_count + shard)
+            features = problem.layout.find_features(shard, positions)
+            indices, locations = space.locate_features(features)
             return OwnColumns(indices, scales.take(indices, axis=1), locations)
 
         positions, scales = decode_columns(payload)
@@ -71,12 +73,12 @@ def _decode_gaps(gaps: NDArray[Any]) -> Indices:
     return accumulate_values(gaps.astype(np.uint32))
 
 
-def encode_statistics(space: FeatureSpace, limbs: Limbs, shard_count: int) -> list[bytes]:
+def encode_statistics(space: FeatureSpace, limbs: Limbs, layout: ShardLayout) -> list[bytes]:
     """Return an update for the StatisticsSum of each shard. limbs includes the private ones."""
 
     def group_features(numbering: Numbering) -> list[tuple[Indices, Integers]]:
         return map_ranges(
-            numbering, lambda _, features: _group_features(features, shard_count), space.threads
+            numbering, lambda _, features: _group_features(features, *layout), space.threads
         )
 
     def encode_update(shard: int) -> bytes:
@@ -86,24 +88,27 @@ def encode_statistics(space: FeatureSpace, limbs: Limbs, shard_count: int) -> li
                 [item[ends[shard] : ends[shard + 1]] for item, ends in groups]
             )
             ranks = find_feature_ranks(numbering, features)
-            tables.append(gather_table(sums, 0, sums.shape[1], ranks, features // shard_count))
+            positions = layout.find_positions(features)
+            tables.append(gather_table(sums, 0, sums.shape[1], ranks, positions))
         return encode_tables(*tables)
 
     all_groups = list(map(group_features, space.numberings))
-    return space.threads.map_items(encode_update, range(shard_count))
+    return space.threads.map_items(encode_update, range(layout.shard_count))
 
 
 @compile_kernel()
-def _group_features(features: Indices, shard_count: int) -> tuple[Indices, Integers]:
+def _group_features(
+    features: Indices, shard_count: int, stripe_bits: int
+) -> tuple[Indices, Integers]:
     """Return the features by shard, and each shard's offset."""
     divisor, offsets = np.uint32(shard_count), np.zeros(shard_count + 2, np.int64)
     for feature in features:
-        offsets[feature % divisor + 2] += 1
+        offsets[np.uint32(feature >> stripe_bits) % divisor + 2] += 1
     for shard in range(shard_count):
         offsets[shard + 2] += offsets[shard + 1]
     grouped = np.empty_like(features)
     for feature in features:
-        shard = feature % divisor + 1
-        grouped[offsets[shard]] = feature
-        offsets[shard] += 1
+        index = np.uint32(feature >> stripe_bits) % divisor + 1
+        grouped[offsets[index]] = feature
+        offsets[index] += 1
     return grouped, offsets

@@ -139,7 +139,7 @@ class WorkerSolver:
         if count < len(step.selection) and not encodes_partial_sums:
             return StepResult(report, count)
         add_private_limbs(self._space, statistics.private_limbs, limbs)
-        updates = encode_statistics(self._space, limbs, problem.shard_count)
+        updates = encode_statistics(self._space, limbs, problem.layout)
         return StepResult(report, count, duals[: first_rows[count]], updates)
 
     def evaluate_blocks(self, step: StepInput, clock: Clock) -> StepResult:

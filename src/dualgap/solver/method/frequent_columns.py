@@ -57,7 +57,7 @@ def create_slope_terms(
 ) -> SlopeTerms:
     count = count_frequent_columns(problem)
     features = np.full(count, MISSING, np.uint32)
-    features[: len(ranks)] = columns.positions[ranks] * problem.shard_count + shard_index
+    features[: len(ranks)] = problem.layout.find_features(shard_index, columns.positions[ranks])
     values = compute_slope_terms(select_columns(model, ranks), columns.scales.take(ranks, 1), count)
     return SlopeTerms(features.tobytes(), encode_singles(values))
 

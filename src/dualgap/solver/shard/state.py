@@ -105,8 +105,8 @@ class ShardState:
         if part < len(self.parts):
             return self.parts[part]
         if part == WEIGHTS_PART:
-            features = self.columns.positions.astype(np.int64) * self.sums.problem.shard_count
-            return encode_weight_part(features + self.index, self.weights + 0.0)
+            features = self.sums.problem.layout.find_features(self.index, self.columns.positions)
+            return encode_weight_part(features, self.weights + 0.0)
         binary, valued = self.sums.binary, self.sums.valued
         if part == LIMITS_PART:
             return encode_tables(
@@ -228,7 +228,8 @@ class ShardState:
         ranks, slopes = np.zeros(0, np.int64), np.zeros(0)
         if pending is not None:
             features = np.frombuffer(pending.features, np.uint32)
-            positions, shards = np.divmod(features, sums.problem.shard_count)
+            layout = sums.problem.layout
+            positions, shards = layout.find_positions(features), layout.find_shards(features)
             ranks = self.columns.positions.searchsorted(positions[shards == self.index])
             slopes = decode_singles(pending.sparse)[shards == self.index]
         for start in range(0, len(aggregate), _CHUNK_SIZE):
@@ -255,8 +256,9 @@ def create_shard_state(
     problem: Problem, index: int, features: Integers, weights: Floats
 ) -> ShardState:
     """Return the state before the first step. features ascends, and has the starting weights."""
-    is_own = (features % problem.shard_count == index) & ~np.isin(features, problem.dense_features)
-    positions = (features[is_own] // problem.shard_count).astype(np.uint32)
+    layout = problem.layout
+    is_own = (layout.find_shards(features) == index) & ~np.isin(features, problem.dense_features)
+    positions = layout.find_positions(features[is_own]).astype(np.uint32)
     weights = weights[is_own]
     columns = create_columns(positions, np.ones(len(weights)), np.ones(len(weights)))
     resolution = float(abs(weights).max(initial=0.0)) * 2.0**-_STARTING_WEIGHT_BITS
