@@ -230,6 +230,9 @@ class ShardStep(msgspec.Struct, frozen=True):
     is the fraction of the row weight whose slopes were not added, and applies to the columns that
     pending lacks. resets_weights makes the step that completes the statistics start from the
     constant model. intercept_change calibrates the model.
+
+    With start_hessian_fraction, the step that completes the statistics also takes a diagonal Newton
+    step in the sparse columns, with rho_j = start_hessian_fraction * H_j. Its result is the anchor.
     """
 
     kind: StepKind
@@ -240,6 +243,7 @@ class ShardStep(msgspec.Struct, frozen=True):
     resets_weights: bool = False
     intercept_change: float = 0.0
     pending: PendingSlopes | None = None
+    start_hessian_fraction: float = 0.0
 
 
 class ColumnSummary(NamedTuple):

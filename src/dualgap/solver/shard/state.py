@@ -187,6 +187,12 @@ class ShardState:
                     *slopes,
                 )
                 anchor = move_anchor(step.rule, proximal, step.proximal, scales, anchor, solution)
+            elif step.start_hessian_fraction and self.summary is None and not step.resets_weights:
+                fraction, vectors = step.start_hessian_fraction, (aggregate, aggregate)
+                newton = step.proximal._replace(rho_scale=0.0, hessian_fraction=fraction)
+                solution = solve_columns(newton, scales, anchor, *vectors, 0.0, *slopes)
+                solution = quantize_model(step.proximal, scales, solution, solution, *vectors)[2]
+                anchor = create_anchor(solution)
             model.weight_indices[part], model.drift_indices[part], weights[part] = quantize_model(
                 step.proximal, scales, solution, anchor[CENTER], aggregate, base_aggregate
             )
