@@ -42,6 +42,7 @@ class Monitor(asyncio.DatagramProtocol):
         latencies, events = self._latencies, self._node_events
         measurements = {
             "reads": len(latencies),
+            "read_median_seconds": float(np.median(latencies or [0])),
             "read_p99_seconds": float(np.quantile(latencies or [0], 0.99)),
             "read_max_seconds": max(latencies, default=0.0),
             "refused_reads": self._refusal_count,

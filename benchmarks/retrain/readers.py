@@ -17,6 +17,7 @@ import signal
 import socket
 import sys
 import time
+from datetime import UTC, datetime
 
 from dualgap import ModelReader
 from dualgap.errors import DualgapError
@@ -32,11 +33,16 @@ def follow_model(cluster: str, report_address: str) -> None:
     time.sleep(random.random() * POLL_SECONDS)
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         while True:
+            start_time, old_version = time.monotonic(), reader.version if reader else 0
             if reader is not None:
                 reader.refresh_model()
             else:
                 with contextlib.suppress(DualgapError):  # There may be no version yet.
                     reader = ModelReader(cluster, MODEL, poll_seconds=None)
+            if reader and reader.version != old_version:
+                now = datetime.now(UTC).isoformat(timespec="milliseconds")
+                fields = f"request=ReadModel seconds={time.monotonic() - start_time:.4f} outcome=ok"
+                sys.stderr.write(f"time={now} node={reader_id} event=request_served {fields}\n")
             report = {"name": reader_id, "version": reader.version if reader else 0}
             sender.sendto(json.dumps(report).encode(), (host, int(port)))
             time.sleep(POLL_SECONDS)

@@ -87,6 +87,7 @@ class Benchmark:
     @contextlib.contextmanager
     def _measure_phase(self, name: str, roofline: Cost) -> Iterator[Result]:
         phase: Result = {"phase": name, "roofline": roofline, "start_time": time.monotonic()}
+        phase["wall_time"] = time.time()
         self.results[-1]["phases"].append(phase)
         start_seconds = _get_command_cpu_seconds()
         try:

@@ -5,13 +5,15 @@ python -m benchmarks.retrain.supervisor --cluster URLS --report-to HOST:PORT --n
 The name starts with the role. Each report is one datagram with the CPU time and resident memory of
 the process and its descendants. The supervisor accepts no requests: it derives a worker's faults
 from its own options, its clock and `GET /v1/jobs`. A preempted worker is killed, loses its
---data-directory, and starts again afterwards.
+--data-directory, and starts again afterwards. The machine's counters go to the node's log, for
+`benchmarks.retrain.timeline`.
 """
 
 import argparse
 import contextlib
 import http.client
 import json
+import os
 import random
 import shutil
 import signal
@@ -21,6 +23,7 @@ import sys
 import threading
 import time
 import urllib.request
+from datetime import UTC, datetime
 
 import psutil
 
@@ -84,7 +87,9 @@ class Supervisor:
             self._descendants = self._list_descendants()
             for _ in range(REPORTS_PER_LISTING):
                 with contextlib.suppress(OSError, psutil.Error):
-                    sender.sendto(json.dumps(self._measure_usage()).encode(), address)
+                    usage = self._measure_usage()
+                    self._log_counters(usage)
+                    sender.sendto(json.dumps(usage).encode(), address)
                 time.sleep(REPORT_SECONDS)
 
     def _measure_usage(self) -> dict[str, object]:
@@ -95,6 +100,24 @@ class Supervisor:
                 cpu_seconds += sum(process.cpu_times()[:4])
                 byte_count += process.memory_info().rss
         return {"name": self._name, "cpu_seconds": cpu_seconds, "memory_bytes": byte_count}
+
+    def _log_counters(self, usage: dict[str, object]) -> None:
+        cpu, network = psutil.cpu_times(), psutil.net_io_counters(pernic=True)
+        # A tunnel's bytes also pass a physical interface.
+        link = max(network.values(), key=lambda item: item.bytes_sent + item.bytes_recv)
+        disk = max(psutil.disk_io_counters(perdisk=True).values(), key=lambda item: item.busy_time)
+        counters = {
+            "state": self._state,
+            "cores": len(os.sched_getaffinity(0)),
+            "cpu_seconds": f"{usage['cpu_seconds']:.2f}",
+            "machine_seconds": f"{sum(cpu) - cpu.idle - cpu.iowait:.2f}",
+            "disk_seconds": disk.busy_time / 1000,
+            "sent_megabytes": link.bytes_sent // 10**6,
+            "received_megabytes": link.bytes_recv // 10**6,
+        }
+        fields = " ".join(f"{key}={value}" for key, value in counters.items())
+        now = datetime.now(UTC).isoformat(timespec="milliseconds")
+        sys.stderr.write(f"time={now} node={self._name} event=machine_sampled {fields}\n")
 
     def _throttle_node(self) -> None:
         start_time = time.monotonic()

@@ -9,7 +9,8 @@ from benchmarks.retrain.presets import PRESETS
 from benchmarks.retrain.usage import UsageLog
 
 
-def test_stages_run_on_generated_logs(tmp_path):
+def test_stages_run_on_generated_logs(tmp_path, monkeypatch):
+    monkeypatch.setenv("DUALGAP_LOG_LEVEL", "debug")
     options = ["--rows=30000", "--features=4096", "--workers=2", "--shards=2", "--readers=1"]
     options += ["--stages=cold,preemption,audit", "--time-scale=0.1"]
     options += [f"--directory={tmp_path}", f"--output={tmp_path / 'result.json'}"]
@@ -26,6 +27,11 @@ def test_stages_run_on_generated_logs(tmp_path):
     for key in ("worker_core_seconds", "worker_gigabytes", "worker_peak_gigabytes"):
         assert cold["total"][key] > 0
     assert not list(tmp_path.glob("cluster-*"))
+    command = [sys.executable, "-m", "benchmarks.retrain.timeline", tmp_path / "result.json"]
+    command.append(tmp_path / "node-logs")
+    timeline = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
+    for step in ("ImportWorker", "RunAttempt", "ApplyStep", "ReadModel"):
+        assert f"| {step}" in timeline
 
 
 def test_faults_of_the_target_size():

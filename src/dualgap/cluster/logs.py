@@ -2,10 +2,14 @@
 
 import json
 import logging
+import os
 from datetime import UTC, datetime
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
 
+from dualgap.errors import InvalidInputError
+
+LOG_LEVELS = ("debug", "info", "warning", "error")
 MAX_LOG_FILE_SIZE = 8 << 20
 # A value that came from a user or a peer must not start a new line or control a terminal.
 _CONTROL_ESCAPES = {code: f"\\x{code:02x}" for code in (*range(0x20), *range(0x7F, 0xA0))}
@@ -33,6 +37,9 @@ class LogFormatter(logging.Formatter):
 
 def configure_logging(node_id: str, log_path: Path | None = None) -> None:
     """Send this process's logs to standard error, or to log_path and one older file."""
+    level = os.environ.get("DUALGAP_LOG_LEVEL") or "info"
+    if level.lower() not in LOG_LEVELS:
+        raise InvalidInputError(f"DUALGAP_LOG_LEVEL={level!r} must be one of {LOG_LEVELS}")
     handler: logging.Handler
     if log_path is None:
         handler = logging.StreamHandler()
@@ -42,5 +49,5 @@ def configure_logging(node_id: str, log_path: Path | None = None) -> None:
         )
     handler.setFormatter(LogFormatter(node_id))
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
-    logging.getLogger("dualgap").setLevel(logging.INFO)
+    logging.getLogger("dualgap").setLevel(level.upper())
     logging.captureWarnings(True)

@@ -1,6 +1,9 @@
 """Measures consecutive phases of a round."""
 
+import logging
 from collections.abc import Callable
+
+logger = logging.getLogger(__name__)
 
 
 class PhaseTimer:
@@ -17,6 +20,7 @@ class PhaseTimer:
         seconds = self.get_elapsed_seconds()
         self.phase_seconds[name] = self.phase_seconds.get(name, 0.0) + seconds
         self._start_time += seconds
+        logger.debug("phase_ended phase=%s seconds=%.4f", name, seconds)
 
     def split_phase(self, name: str, part_name: str, part_seconds: float) -> None:
         """Report up to part_seconds of phase name as the separate phase part_name."""

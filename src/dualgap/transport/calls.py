@@ -1,5 +1,7 @@
 """Typed remote calls, independent of the medium that carries them."""
 
+import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from enum import IntEnum
@@ -14,6 +16,7 @@ from dualgap.errors import (
     UnknownRequestError,
 )
 
+logger = logging.getLogger(__name__)
 Message = TypeVar("Message")
 Reply = TypeVar("Reply")
 # The query parameter that carries the cluster tag in an HTTP request.
@@ -85,6 +88,28 @@ def decode_message(
         raise InvalidInputError(f"malformed {name}: {error}") from error
 
 
+def log_duration(event: str, request: Request[Any], result: Awaitable[Reply]) -> Awaitable[Reply]:
+    """At the level debug, log event when result ends, also by an error or a cancellation."""
+
+    async def await_and_log() -> Reply:
+        get_time, outcome = asyncio.get_running_loop().time, "ok"
+        start_time = get_time()
+        try:
+            return await result
+        except BaseException as error:
+            outcome = type(error).__name__
+            raise
+        finally:
+            attempt_id = getattr(getattr(request, "attempt", request), "attempt_id", ())
+            logger.debug(
+                "%s request=%s attempt=%s seconds=%.4f outcome=%s",
+                *(event, type(request).__name__, ".".join(map(str, attempt_id))),
+                *(get_time() - start_time, outcome),
+            )
+
+    return await_and_log() if logger.isEnabledFor(logging.DEBUG) else result
+
+
 _Route = tuple[msgspec.msgpack.Decoder[Any], Callable[[Any], Awaitable[Any]]]
 
 
@@ -119,4 +144,5 @@ class Router:
                 f"{name} requires access={min(routes).name}, the credential has {access.name}"
             )
         decoder, handler = routes[max(level for level in routes if level <= access)]
-        return await handler(decode_message(decoder, body, name))
+        request = decode_message(decoder, body, name)
+        return await log_duration("request_served", request, handler(request))

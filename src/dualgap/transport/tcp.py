@@ -15,7 +15,7 @@ from dualgap.errors import (
 )
 from dualgap.runtime.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
-from dualgap.transport.calls import Access, Reply, Request, Router
+from dualgap.transport.calls import Access, Reply, Request, Router, log_duration
 from dualgap.transport.connection import Connection, Endpoint, configure_transport
 from dualgap.transport.frames import CANCEL, ERROR, REPLY, REQUEST, FrameError, FrameVersionError
 from dualgap.transport.messages import decode_response, encode_error, encode_request, serve_request
@@ -192,7 +192,8 @@ class TcpNetwork(Endpoint):
             response = await self._call_local_router(router, request, timeout)
         else:
             connection = self._get_connection(address)
-            response = await connection.exchange_messages(request, self.cluster_tag, timeout)
+            exchange = connection.exchange_messages(request, self.cluster_tag, timeout)
+            response = await log_duration("call_ended", request, exchange)
         if response is None:
             raise CallTimeoutError(
                 f"{address} did not answer {type(request).__name__} within timeout={timeout:.3g} s"
