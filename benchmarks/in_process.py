@@ -19,6 +19,8 @@ from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.pass_runner import Clock
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
+from dualgap.solver.method.column_sums import ColumnSums
+from dualgap.solver.method.frequent_columns import select_shard_features
 from dualgap.solver.parameters import ShardStep, StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import ShardState, continue_shard_state, create_shard_state
@@ -106,7 +108,7 @@ class InProcessJob:
         if previous:
             duals.update((key, previous.head.duals[key]) for key in duals.keys() & previous.blocks)
         self.head: Version = Version(state, shards, duals, None)
-        self.feedback = create_feedback(problem, blocks)
+        self.feedback = create_feedback(blocks)
         self.assign_blocks([[*assignment[0], *sorted(self._retired)], *assignment[1:]])
 
     def assign_blocks(self, assignment: Sequence[Sequence[int]]) -> None:
@@ -240,16 +242,25 @@ class InProcessJob:
         feedback, pending = feedback_step.add_reports(
             {worker: result.report for worker, result in results.items()}
         )
-        reductions = [
-            shard.reduce_updates(sums, parameters.proximal, fraction, pending)
+
+        def select_features(state: SolverState, shard: ShardState) -> bytes:
+            return select_shard_features(problem.layout, shard.index, state.frequent_features)
+
+        shard_sums = [
+            shard.reduce_updates(
+                sums, parameters.proximal, fraction, pending, select_features(base.state, shard)
+            )
             for shard, sums in pairs
         ]
         decision = decide_step(
-            problem, base.state, parameters, reports, reductions, not self._pending, pending
+            problem, base.state, parameters, reports, shard_sums, not self._pending, pending
         )
-        shards = self._threads.map_items(
-            lambda pair: pair[0].apply_step(pair[1], parameters.proximal, decision.step), pairs
-        )
+
+        def apply_step(pair: tuple[ShardState, ColumnSums]) -> ShardState:
+            features = select_features(decision.state, pair[0])
+            return pair[0].apply_step(pair[1], parameters.proximal, decision.step, features)
+
+        shards = self._threads.map_items(apply_step, pairs)
         state = complete_step(problem, decision, [shard.summary for shard in shards])
         self.feedback = replace(feedback, slope_terms=[shard.slope_terms for shard in shards])
         self._last_results = {} if parameters.is_statistics else dict(results)

@@ -105,7 +105,8 @@ def test_audit_replays_a_step_only_with_its_pending_slopes(monkeypatch, loss, fr
     monkeypatch.undo()
     assert job.audit_head(base)[0] == []
     job.head = job.head._replace(step=replace(job.head.step, pending=None))
-    assert len(job.audit_head(base)[0]) == job.problem.shard_count + 1
+    features = frequent_columns.decode_features(job.head.state.frequent_features)
+    assert len(job.audit_head(base)[0]) == len(set(job.problem.layout.find_shards(features))) + 1
 
 
 @pytest.mark.parametrize("damage", ["lost", "random"])
@@ -114,7 +115,7 @@ def test_damaged_state_makes_no_bound_false(damage):
     reference = Reference(job)
     for index in range(200):
         if 2 <= index < 6 and damage == "lost":
-            job.feedback = create_feedback(job.problem, job.blocks)
+            job.feedback = create_feedback(job.blocks)
         elif 2 <= index < 6:
             pending = generator.normal(size=job.feedback.pending.shape)
             job.feedback = dataclasses.replace(job.feedback, pending=pending, is_local=False)
@@ -140,3 +141,16 @@ def test_acceleration_recovers_if_omitted_rows_preceded_the_damping(omits_rows, 
         state = observe_progress(problem, state, error, error, error, omits_rows and step == 0)
         accelerations.append(state.acceleration)
     assert accelerations == [1.0, 0.7, 0.7, 0.7, expected, expected]
+
+
+def test_frequent_features_do_not_depend_on_the_shards(monkeypatch):
+    monkeypatch.setattr(frequent_columns, "FREQUENT_COUNT", 50)
+    rows, lists = generate_click_rows()[0], []
+    for shard_count in (1, 7):
+        job = create_case_job(CASES[1], {0: rows}, 2, shard_count=shard_count)
+        job.run_round()
+        lists.append(frequent_columns.decode_features(job.head.state.frequent_features).tolist())
+    counts = np.bincount(np.append(rows.binary_indices, rows.valued_indices))
+    counts[list(job.problem.dense_features)] = 0
+    assert lists[0] == lists[1] and len(lists[0]) == 50
+    assert counts[lists[0]].min() >= np.delete(counts, lists[0]).max()

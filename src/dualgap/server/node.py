@@ -18,7 +18,7 @@ from dualgap.runtime.concurrency import gather_results
 from dualgap.runtime.tasks import TaskCache
 from dualgap.server.model_files import ModelFiles
 from dualgap.server.shard_host import ShardHost, StoredState
-from dualgap.solver.parameters import ShardReduction
+from dualgap.solver.parameters import ShardSums
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.digests import Digest
 from dualgap.storage.disk import Disk
@@ -137,7 +137,7 @@ class Server:
     async def _push_update(self, request: PushUpdate) -> bool:
         return await (await self._get_host(request.attempt_id, request.shard)).push_update(request)
 
-    async def _sum_updates(self, request: SumUpdates) -> ShardReduction:
+    async def _sum_updates(self, request: SumUpdates) -> ShardSums:
         return await (await self._get_host(request.attempt_id, request.shard)).sum_updates(request)
 
     async def _apply_step(self, request: ApplyStep) -> StoredShard:

@@ -11,7 +11,7 @@ from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import Notifier, gather_results, run_blocking, start_shared_task
 from dualgap.runtime.tasks import TaskCache
 from dualgap.server.staged_updates import StagedUpdates
-from dualgap.solver.parameters import ShardReduction
+from dualgap.solver.parameters import ShardSums
 from dualgap.solver.shard.state import (
     COLUMNS_PART,
     LIMITS_PART,
@@ -81,7 +81,7 @@ class ShardHost:
         staged = await self._open_attempt(request.attempt_id, request.shard)
         return staged is not None and staged.stage_update(request.task_id, request.payload)
 
-    async def sum_updates(self, request: SumUpdates) -> ShardReduction:
+    async def sum_updates(self, request: SumUpdates) -> ShardSums:
         await self._open_attempt(request.attempt_id, request.shard)
         return await self._get_staged(request.attempt_id).close_attempt(request)
 
@@ -117,7 +117,9 @@ class ShardHost:
         if staged.reduction is None:
             raise UnavailableError(f"shard {self._shard_index} restarted during the attempt")
         _, sums, proximal = await staged.reduction
-        state = await run_blocking(staged.base.apply_step, sums, proximal, request.step)
+        state = await run_blocking(
+            staged.base.apply_step, sums, proximal, request.step, request.frequent_features
+        )
         is_statistics = staged.base.summary is None
         if staged is self._staged:
             new_parts = [] if state.summary is None else state.parts[: 1 + is_statistics]

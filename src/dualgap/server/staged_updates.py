@@ -5,7 +5,7 @@ import asyncio
 from dualgap.errors import UnavailableError
 from dualgap.runtime.concurrency import run_blocking, start_shared_task
 from dualgap.solver.method.column_sums import ColumnSums
-from dualgap.solver.parameters import ProximalParameters, ShardReduction
+from dualgap.solver.parameters import ProximalParameters, ShardSums
 from dualgap.solver.shard.state import ShardState
 from dualgap.solver.shard.updates import UpdateSum
 from dualgap.training.messages import SumUpdates
@@ -15,7 +15,7 @@ EARLY_SUM_BYTES = 2**18
 # An update of this size takes longer to sum than a thread switch, so it does not wait for a batch.
 LARGE_UPDATE_BYTES = 2**13
 
-Reduction = tuple[ShardReduction, ColumnSums, ProximalParameters]
+Reduction = tuple[ShardSums, ColumnSums, ProximalParameters]
 
 
 class StagedUpdates:
@@ -41,7 +41,7 @@ class StagedUpdates:
             self._early_sum = start_shared_task(self._sum_early())
         return True
 
-    async def close_attempt(self, request: SumUpdates) -> ShardReduction:
+    async def close_attempt(self, request: SumUpdates) -> ShardSums:
         """Add exactly the included tasks' updates to the sums of base."""
         if self.reduction is None:
             self.reduction = start_shared_task(self._reduce_updates(request))
@@ -64,7 +64,11 @@ class StagedUpdates:
             sums = self.base.add_updates(self._sum_updates(set(request.task_ids)))
             self._updates, self._total = {}, None
             reduction = self.base.reduce_updates(
-                sums, request.proximal, request.absent_fraction, request.pending
+                sums,
+                request.proximal,
+                request.absent_fraction,
+                request.pending,
+                request.frequent_features,
             )
             return reduction, sums, request.proximal
 

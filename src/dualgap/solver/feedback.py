@@ -13,8 +13,8 @@ and the next model is the solution for v - sum(pending'). An absent group is thu
 the others' mean local model, and its duals follow in its next pass. An interrupted group needs no
 such estimate, because a few rows suffice to fit its frequent columns.
 
-The vectors are those of method/frequent_columns.py. They only steer the steps: the bounds use the
-exact v, and each ShardStep records its sum(pending') for audits.
+The vectors are in units of v, and have the frequent features followed by the dense block. They only
+steer the steps: the bounds use the exact v, and each ShardStep records sum(pending') for audits.
 """
 
 from collections import Counter
@@ -29,11 +29,11 @@ import numpy as np
 
 from dualgap.solver.dense.block import decode_changes, decode_matrix, decode_vector
 from dualgap.solver.kernels.arrays import Floats
-from dualgap.solver.kernels.limb_tables import MISSING
 from dualgap.solver.method.frequent_columns import (
-    count_frequent_columns,
+    decode_features,
     decode_singles,
     encode_singles,
+    merge_rows,
 )
 from dualgap.solver.parameters import (
     PendingSlopes,
@@ -92,12 +92,20 @@ class Feedback:
             groups, fractions, changes, pending, self.total_change, is_local, self.slope_terms
         )
 
+    def create_columns(self, count: int) -> "Feedback":
+        """Give the result of create_feedback its columns, which the statistics determine."""
+        if len(self.total_change) == count:
+            return self
+        sizes = np.c_[list(map(len, self.groups.values()))]
+        zeros = np.zeros((len(sizes), count))
+        arrays = zeros + sizes / sizes.sum(), zeros, zeros, zeros[0]
+        return Feedback(self.groups, *arrays, self.is_local, self.slope_terms)
 
-def create_feedback(problem: Problem, block_ids: Iterable[int]) -> Feedback:
+
+def create_feedback(block_ids: Iterable[int]) -> Feedback:
     """Return the state at the start of a job, or after a leader has lost it."""
-    size = problem.shard_count * count_frequent_columns(problem) + problem.dense_count
-    zeros = np.zeros((1, size))
-    return Feedback({None: tuple(block_ids)}, zeros + 1, zeros, zeros, zeros[0])
+    empty = np.zeros((1, 0))
+    return Feedback({None: tuple(block_ids)}, empty, empty, empty, empty[0])
 
 
 class FeedbackStep:
@@ -106,9 +114,11 @@ class FeedbackStep:
     def __init__(
         self, problem: Problem, state: SolverState, parameters: StepParameters, base: Feedback
     ) -> None:
+        self._sparse_count = len(decode_features(parameters.frequent_features))
+        if not parameters.is_statistics:
+            base = base.create_columns(self._sparse_count + problem.dense_count)
         self._problem, self._parameters, self._base = problem, parameters, base
         self._shard_terms = [terms for terms in base.slope_terms if terms is not None]
-        self._sparse_count = len(base.total_change) - problem.dense_count
         self._rows = {worker: row for row, worker in enumerate(base.groups)}
         # The proof of the fallback, like textbook CoCoA+, requires the model of the exact v.
         self._is_enabled = (
@@ -176,12 +186,9 @@ class FeedbackStep:
         return updates, fractions, progress
 
     def _encode_pending(self, total: Floats) -> PendingSlopes:
-        features = np.frombuffer(b"".join(item.features for item in self._shard_terms), np.uint32)
         sparse, dense = np.split(total, [self._sparse_count])
-        exists = features != MISSING
-        return PendingSlopes(
-            features[exists].tobytes(), encode_singles(sparse[exists]), dense.tobytes()
-        )
+        features = self._parameters.frequent_features
+        return PendingSlopes(features, encode_singles(sparse), dense.tobytes())
 
     @cached_property
     def _transform(self) -> Floats:
@@ -194,8 +201,9 @@ class FeedbackStep:
         drift, dense[1] = decode_vector(parameters.drift), parameters.momentum
         for index, row in enumerate(self._transform):  # Forward substitution gives units of v.
             dense[0, index] = (drift[index] - row @ dense[0]) / row[index]
-        sparse = [decode_singles(item.values).reshape(3, -1) for item in self._shard_terms]
-        return np.hstack([*sparse, dense])
+        features = [decode_features(item.features) for item in self._shard_terms]
+        values = [decode_singles(item.values) for item in self._shard_terms]
+        return np.hstack([merge_rows(features, values, 3), dense])
 
     @cached_property
     def _shifts(self) -> Floats:

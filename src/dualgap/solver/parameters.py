@@ -115,7 +115,8 @@ class StepParameters(msgspec.Struct, frozen=True):
     With resets_metric, they include it with only the row weights, as the statistics do.
 
     The workers' momenta cancel only if their last changes sum to that of v. If some have left
-    since, the others multiply theirs by change_scale.
+    since, the others multiply theirs by change_scale. drift_shifts is empty, or has a float32 for
+    each of SolverState.frequent_features.
 
     probes are the repairs at which reports have probe_sums; see certificate/probes.py.
     """
@@ -129,6 +130,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     change_scale: float = 1.0
     resets_metric: bool = False
     drift_shifts: bytes = b""
+    frequent_features: bytes = b""
     probes: tuple[DualRepair, ...] = ()
 
     @property
@@ -164,7 +166,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     of the added rows after STATISTICS, and otherwise that of measures_gram or resets_metric.
     slope_fraction is the fraction of its slopes that the pass added. After a REPAIR step, block_key
     is that of one of the worker's blocks. frequent_sums has two float32 rows for the frequent
-    columns: the change of v, and S_kj / S_j. constant_loss_sum is the constant model's loss on the
+    features: the change of v, and S_kj / S_j. constant_loss_sum is the constant model's loss on the
     rows that a warm start's statistics added.
 
     probe_sums has DUAL_SUM and DUAL_MAGNITUDE for each probe. They are of the new duals after a
@@ -202,8 +204,25 @@ class ShardReduction(NamedTuple):
     slack_cost: float = 0.0
 
 
+class FrequentColumns(msgspec.Struct, frozen=True):
+    """A shard's frequent features as ascending uint32, or after the statistics its candidates.
+
+    scales has the float32 rows S_j and M_j. values has the float64 rows z and v, including the
+    step's updates, and is empty for candidates.
+    """
+
+    features: bytes
+    scales: bytes
+    values: bytes = b""
+
+
+class ShardSums(msgspec.Struct, frozen=True):
+    reduction: ShardReduction
+    frequent_columns: FrequentColumns
+
+
 class SlopeTerms(msgspec.Struct, frozen=True):
-    """A shard's frequent columns in the next step. features is uint32, and padded with MISSING.
+    """A shard's frequent features in the next step, as ascending uint32.
 
     values has the float32 rows of compute_slope_terms.
     """
@@ -216,6 +235,17 @@ class PendingSlopes(msgspec.Struct, frozen=True):
     """The part of v that a model omits; see feedback.py.
 
     sparse has a float32 for each uint32 of features, and dense a float64 for each dense column.
+    """
+
+    features: bytes
+    sparse: bytes
+    dense: bytes
+
+
+class WeightShift(msgspec.Struct, frozen=True):
+    """Solutions that replace z after the anchor has moved; see anchor.shift_anchor.
+
+    sparse has a float64 for each ascending uint32 of features, and dense for each dense column.
     """
 
     features: bytes
@@ -243,6 +273,7 @@ class ShardStep(msgspec.Struct, frozen=True):
     resets_weights: bool = False
     intercept_change: float = 0.0
     pending: PendingSlopes | None = None
+    shift: WeightShift | None = None
     start_hessian_fraction: float = 0.0
 
 

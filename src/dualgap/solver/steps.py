@@ -49,6 +49,7 @@ from dualgap.solver.dense.block import (
 )
 from dualgap.solver.dense.metric import MetricSchedule, update_metric
 from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.method.frequent_columns import select_frequent_features
 from dualgap.solver.parameters import (
     ColumnSummary,
     DenseParameters,
@@ -59,6 +60,7 @@ from dualgap.solver.parameters import (
     ProximalParameters,
     ShardReduction,
     ShardStep,
+    ShardSums,
     StepKind,
     StepParameters,
     WorkerReport,
@@ -85,7 +87,8 @@ class SolverState(msgspec.Struct, frozen=True):
     kind, proximal and passes are of the next step, and next_repair_step is the first step count at
     which it may be a REPAIR. sparse_summary covers all shards. row_residuals has the last two F.
     starting_sums and constant_loss_sum add up the reports of the statistics so far, and
-    thread_count is the largest number of threads in one of their steps.
+    thread_count is the largest number of threads in one of their steps. frequent_features has the
+    ascending uint32 of method/frequent_columns.py.
     """
 
     kind: StepKind
@@ -101,6 +104,7 @@ class SolverState(msgspec.Struct, frozen=True):
     next_repair_step: int = 0
     metric: MetricSchedule = MetricSchedule()
     constant_loss_sum: float = 0.0
+    frequent_features: bytes = b""
 
     @property
     def is_model(self) -> bool:
@@ -162,20 +166,26 @@ def plan_step(problem: Problem, state: SolverState) -> StepParameters:
         return StepParameters(state.kind, state.proximal, dense, state.passes)
     repair = choose_dual_repair(problem, state)
     dense = DenseBlock(problem, state.dense, state.proximal).create_parameters()
+    parameters = StepParameters(
+        state.kind,
+        state.proximal,
+        dense,
+        state.passes,
+        repair,
+        frequent_features=state.frequent_features,
+    )
     if state.kind == StepKind.REPAIR:
         dense = replace(
             dense, direction=state.repair.direction, integer_repair=state.repair.integer_repair
         )
-        return StepParameters(state.kind, state.proximal, dense, PassParameters(), repair, True)
+        return replace(parameters, dense=dense, passes=PassParameters(), measures_gram=True)
     if state.metric.is_inherited:
-        return StepParameters(
-            state.kind, state.proximal, dense, state.passes, repair, resets_metric=True
-        )
+        return replace(parameters, resets_metric=True)
     row, feature, rest = estimate_next_residuals(problem, replace(state, repair=DenseRepair()))
     is_near = row + feature < _REPAIR_PREPARATION_RATIO * problem.target_gap
     measures_gram = is_near and rest > problem.target_gap
     measures_gram |= state.metric.is_due(problem, state.controller.safeguard)
-    return StepParameters(state.kind, state.proximal, dense, state.passes, repair, measures_gram)
+    return replace(parameters, measures_gram=measures_gram)
 
 
 def estimate_residuals(problem: Problem, state: SolverState, row_residual: float) -> Residuals:
@@ -222,13 +232,14 @@ def decide_step(
     state: SolverState,
     parameters: StepParameters,
     reports: Sequence[WorkerReport],
-    reductions: Sequence[ShardReduction],
+    shard_sums: Sequence[ShardSums],
     is_statistics_complete: bool,
     pending: PendingSlopes | None = None,
 ) -> Decision:
     """pending is that of ShardStep."""
     block = DenseBlock(problem, state.dense, state.proximal)
     dense = block.add_reports(reports, state.kind)
+    reductions = [item.reduction for item in shard_sums]
     absent_fraction = compute_absent_fraction(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
     step = ShardStep(state.kind, state.proximal, absent_fraction=absent_fraction, pending=pending)
@@ -261,6 +272,8 @@ def decide_step(
         step = replace(step, resets_weights=problem.is_warm and bool(row_sums[LOSS_SUM] > max_loss))
         is_warm = problem.is_warm and not step.resets_weights
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
+        features = select_frequent_features([item.frequent_columns for item in shard_sums])
+        state = replace(state, frequent_features=features)
     elif state.kind == StepKind.SOLVE:
         columns = _sum_reductions([*reductions, block.reduce_updates(dense, step)])
         signals = _create_signals(problem, state, reports, columns, row_sums)

@@ -21,7 +21,6 @@ from dualgap.solver.local.ranked_copies import create_ranked_copies
 from dualgap.solver.local.records import create_records
 from dualgap.solver.local.scans import EVALUATION, UNSET_DUAL, Limbs, Scan, ThreadSums, scan_tiles
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
-from dualgap.solver.method.frequent_columns import count_frequent_columns
 from dualgap.solver.parameters import DualRepair, IntegerRepair
 from dualgap.solver.problem import Problem, create_problem
 from dualgap.solver.shard.state import PARTS, create_shard_state, decode_shard_state
@@ -64,7 +63,7 @@ def load_round_kernels() -> None:
             duals = np.asarray(result.duals)
         else:
             solver.evaluate_blocks(step, never_expire)
-            shifts = bytes(4 * count_frequent_columns(problem))
+            shifts = bytes(len(parameters.frequent_features))
             passes = replace(parameters.passes, revisit_fraction=1.0)
             step = step._replace(parameters=replace(parameters, drift_shifts=shifts, passes=passes))
             solver.prepare_step(step, None)

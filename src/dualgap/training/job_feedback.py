@@ -18,7 +18,7 @@ class JobFeedback:
 
     def __init__(self, plan: Digest, problem: Problem, block_count: int) -> None:
         self.plan, self._problem = plan, problem
-        self._initial = self._next = create_feedback(problem, range(block_count))
+        self._initial = self._next = create_feedback(range(block_count))
         self._states: dict[object, Feedback] = {}
         self._workers: dict[str, NodeIdentity] = {}
 

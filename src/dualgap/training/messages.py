@@ -10,8 +10,8 @@ from dualgap.solver.parameters import (
     ColumnSummary,
     PendingSlopes,
     ProximalParameters,
-    ShardReduction,
     ShardStep,
+    ShardSums,
     SlopeTerms,
     StepParameters,
     WorkerReport,
@@ -201,8 +201,11 @@ class PullModel(Request[list[memoryview]], frozen=True, array_like=True):
     timeout: float
 
 
-class SumUpdates(Request[ShardReduction], frozen=True):
-    """Leader to server: close the attempt, and sum exactly the updates of task_ids."""
+class SumUpdates(Request[ShardSums], frozen=True):
+    """Leader to server: close the attempt, and sum exactly the updates of task_ids.
+
+    frequent_features has the shard's part of SolverState.frequent_features.
+    """
 
     attempt_id: AttemptId
     shard: ShardReference
@@ -210,6 +213,7 @@ class SumUpdates(Request[ShardReduction], frozen=True):
     proximal: ProximalParameters
     absent_fraction: float = msgspec.field(name="absent_share")
     pending: PendingSlopes | None = None
+    frequent_features: bytes = b""
 
 
 class StoredShard(msgspec.Struct, frozen=True):
@@ -221,10 +225,14 @@ class StoredShard(msgspec.Struct, frozen=True):
 
 
 class ApplyStep(Request[StoredShard], frozen=True):
-    """Leader to server: compute the shard's next state and make it durable."""
+    """Leader to server: compute the shard's next state and make it durable.
+
+    frequent_features has the shard's part of those of the next state.
+    """
 
     attempt_id: AttemptId
     shard: ShardReference
     step: ShardStep
     write_sequence: int = msgspec.field(name="stamp")
     timeout: float
+    frequent_features: bytes = b""

@@ -22,9 +22,11 @@ from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.certificate.bounds import Bounds
 from dualgap.solver.controller.safeguard import StalledJobError
+from dualgap.solver.method.frequent_columns import select_shard_features
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.solver.steps import (
     Decision,
+    SolverState,
     calibrate_intercept,
     complete_step,
     compute_absent_fraction,
@@ -39,7 +41,7 @@ from dualgap.training.block_table import BlockTable
 from dualgap.training.evaluation import Evaluation
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.manifest import DualGroup, Manifest, Plan, create_weight_index, replace_groups
-from dualgap.training.messages import ApplyStep, Phase, SumUpdates
+from dualgap.training.messages import ApplyStep, Phase, ShardReference, SumUpdates
 from dualgap.training.planning import find_class_mismatch
 
 logger = logging.getLogger(__name__)
@@ -244,10 +246,21 @@ class JobRunner:
         reports = [result.report for result in results]
         absent_fraction = compute_absent_fraction(self._problem, parameters, reports)
         slopes = self._feedback.add_reports(attempt)
-        reductions = await self._shards.call_shards(
+
+        def select_features(state: SolverState, shard: ShardReference) -> bytes:
+            layout = self._problem.layout
+            return select_shard_features(layout, shard.shard_index, state.frequent_features)
+
+        shard_sums = await self._shards.call_shards(
             attempt,
             lambda shard: SumUpdates(
-                attempt_id, shard, included, parameters.proximal, absent_fraction, slopes
+                attempt_id,
+                shard,
+                included,
+                parameters.proximal,
+                absent_fraction,
+                slopes,
+                select_features(base.solver, shard),
             ),
         )
         decision = await self._run_algebra(
@@ -256,7 +269,7 @@ class JobRunner:
             base.solver,
             parameters,
             reports,
-            reductions,
+            shard_sums,
             True,
             slopes,
         )
@@ -264,7 +277,14 @@ class JobRunner:
         timeout = self._timing.get_transfer_timeout()
         stored = await self._shards.call_shards(
             attempt,
-            lambda shard: ApplyStep(attempt_id, shard, decision.step, write_sequence, timeout),
+            lambda shard: ApplyStep(
+                attempt_id,
+                shard,
+                decision.step,
+                write_sequence,
+                timeout,
+                select_features(decision.state, shard),
+            ),
         )
         timer.end_phase("step")
         timer.split_phase("step", "fsync", max(shard.write_seconds for shard in stored))

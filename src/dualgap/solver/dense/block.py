@@ -39,6 +39,7 @@ from dualgap.solver.method.anchor import (
     SOLUTION,
     create_anchor,
     move_dense_anchor,
+    shift_anchor,
 )
 from dualgap.solver.method.column_sums import ColumnSums
 from dualgap.solver.method.columns import compute_local_momentum, compute_solver_l1
@@ -223,6 +224,12 @@ class DenseBlock:
         elif step.kind == StepKind.SOLVE:
             weights, subgradient = self.solve_block(updated, step)
             anchor = move_dense_anchor(step.rule, anchor, weights)
+            if step.shift is not None:
+                slopes = subgradient - self._l2 * weights
+                weights = decode_vector(step.shift.dense)
+                anchor = shift_anchor(anchor, weights)
+                slopes = np.where(weights != 0, self._l1 * np.sign(weights), slopes)
+                subgradient = slopes + self._l2 * weights
         weights[: self.intercept_count] += step.intercept_change
         arrays = weights, anchor, subgradient, change
         state = DenseState(updated.sums, updated.factor, *(item.tobytes() for item in arrays))

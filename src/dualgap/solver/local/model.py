@@ -1,6 +1,5 @@
 """Maps between the shards' payloads and a FeatureSpace: models arrive, and updates leave."""
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -22,7 +21,7 @@ from dualgap.solver.local.shard_features import OwnColumns, ShardFeatures
 from dualgap.solver.local.square_sums import RecordSums, SquareSums
 from dualgap.solver.method.columns import compute_column
 from dualgap.solver.method.frequent_columns import (
-    count_frequent_columns,
+    decode_features,
     encode_singles,
     select_columns,
     shift_drifts,
@@ -65,6 +64,9 @@ class LocalModel:
         self._space, self._square_sums = space, square_sums
         self._layout: tuple[int, ...] | None = None
         self._shards: dict[int, ShardFeatures] = {}
+        self._frequent_features = b""
+        # By shard: the indices in the list of the frequent features that the space has, and those.
+        self._frequent: dict[int, tuple[Integers, OwnColumns]] = {}
         self._frequent_models: dict[int, ShardModel] = {}
         self.release_records()
 
@@ -121,7 +123,9 @@ class LocalModel:
         def apply_payload(shard: int) -> bool:
             own = self._shards[shard]
             model, changes = self._decode_model(shard, payloads[shard].model), np.zeros(0)
-            self._frequent_models[shard] = select_columns(model, own.frequent_ranks)
+            if shard in self._frequent:
+                indices = self._frequent[shard][1].indices.astype(np.int64)
+                self._frequent_models[shard] = select_columns(model, indices)
             if last_updates and model.proximal.local_momentum:
                 binary, valued = decode_tables(last_updates[shard])
                 changes = np.zeros(own.column_count)
@@ -145,29 +149,42 @@ class LocalModel:
         self.records.private[0] = 0
         self._record_payloads = tuple(payloads)
 
+    def select_frequent_features(
+        self, problem: Problem, payloads: Sequence[ModelPayloads], content: bytes
+    ) -> bool:
+        """Return whether the last apply_payloads, if it is still valid, knew these features."""
+        self._update_columns(problem, payloads)
+        if content == self._frequent_features:
+            return len(self._frequent_models) == len(self._frequent)
+        features = decode_features(content)
+        shards, self._frequent, self._frequent_models = problem.layout.find_shards(features), {}, {}
+        for shard in np.unique(shards).tolist():
+            listed = np.flatnonzero(shards == shard)
+            indices, locations = self._space.locate_features(features[listed])
+            self._frequent[shard] = listed[indices], self._shards[shard].select_columns(locations)
+        self._frequent_features = content
+        return False
+
     def shift_drifts(self, shifts: Floats) -> None:
         """After apply_payloads, set the frequent columns' records from shifted drifts alone."""
         self.pass_inputs = None
-        for shard, own_shifts in enumerate(shifts[: math.prod(self._shape)].reshape(self._shape)):
-            indices, scales, locations = self._shards[shard].frequent
-            model = select_columns(self._frequent_models[shard], indices.astype(np.int64))
-            model = shift_drifts(model, scales, own_shifts[indices])
-            columns = OwnColumns(np.arange(len(indices), dtype=np.uint32), scales, locations)
+        for shard, (listed, columns) in self._frequent.items():
+            model = shift_drifts(self._frequent_models[shard], columns.scales, shifts[listed])
+            columns = columns._replace(indices=np.arange(len(listed), dtype=np.uint32))
             self._set_records(model, columns, np.zeros(0), 0.0)
 
     def encode_frequent_sums(self, problem: Problem) -> bytes:
         """Return WorkerReport.frequent_sums for the changes since apply_payloads."""
         (words, limb), slot_sums = self._merge_changes(), self.records.slot_sums
-        sums = np.zeros((2, *self._shape))
-        for shard, own in self._shards.items():
-            indices, scales, locations = own.frequent
+        sums = np.zeros((2, len(decode_features(self._frequent_features))))
+        for listed, (_, scales, locations) in self._frequent.values():
             values = words[locations.ranks, limb].astype(np.float64)
             special, own_sums = locations.special_indices, self._square_sums
             values[special] += _combine_limbs(problem, slot_sums[locations.slots].T)
             square_sums = own_sums.shared[locations.ranks].clip(own_sums.min_weight).astype(float)
             square_sums[special] = own_sums.get_special_sums(locations, self._is_spread).features
-            sums[0, shard, indices] = values * problem.scales.dual_unit
-            sums[1, shard, indices] = np.minimum(1.0, square_sums / scales[0])
+            sums[0, listed] = values * problem.scales.dual_unit
+            sums[1, listed] = np.minimum(1.0, square_sums / scales[0])
         return encode_singles(sums)
 
     def encode_updates(self) -> list[bytes]:
@@ -195,13 +212,13 @@ class LocalModel:
         """A record without a column stays zero, so other columns need new records."""
         space = self._space
         space.update_numberings()
-        self._shape = problem.shard_count, count_frequent_columns(problem)
-        layout = space.generation, problem.l1 > 0, *self._shape
+        layout = space.generation, problem.l1 > 0, *problem.layout
         if layout != self._layout or any(
             item.columns is not self._shards[shard].payload for shard, item in enumerate(payloads)
         ):
             self.release_records()
             self._layout, self._shards = None, {}
+            self._frequent_features, self._frequent, self._frequent_models = b"", {}, {}
             shards = space.threads.map_items(
                 lambda shard: ShardFeatures(space, problem, shard, payloads[shard].columns),
                 range(problem.shard_count),

@@ -13,10 +13,6 @@ from dualgap.solver.kernels.limb_tables import encode_tables, gather_table
 from dualgap.solver.local.feature_space import FeatureSpace, Locations
 from dualgap.solver.local.numbering import Numbering, find_feature_ranks, map_ranges
 from dualgap.solver.local.scans import Limbs
-from dualgap.solver.method.frequent_columns import (
-    count_frequent_columns,
-    find_frequent_ranks,
-)
 from dualgap.solver.method.model_payloads import (
     decode_columns,
 )
@@ -35,21 +31,20 @@ class ShardFeatures:
     """A shard's columns in the space, as of payload, in about 7 bytes each."""
 
     def __init__(self, space: FeatureSpace, problem: Problem, shard: int, payload: Buffer) -> None:
-        def find_columns(positions: Indices, scales: Singles) -> OwnColumns:
-            features = problem.layout.find_features(shard, positions)
-            indices, locations = space.locate_features(features)
-            return OwnColumns(indices, scales.take(indices, axis=1), locations)
-
         positions, scales = decode_columns(payload)
         self.payload, self.column_count = payload, len(positions)
-        indices, (square_sums, mean_squares), locations = find_columns(positions, scales)
+        indices, locations = space.locate_features(problem.layout.find_features(shard, positions))
+        square_sums, mean_squares = scales.take(indices, axis=1)
         self._indices, self._ranks = _encode_gaps(indices), _encode_gaps(locations.ranks)
         self._locations = locations._replace(ranks=indices[:0].copy())
         self._square_sums, self._valued = square_sums.copy(), np.flatnonzero(mean_squares != 1)
         self._mean_squares = mean_squares[self._valued]
-        ranks = find_frequent_ranks(scales, count_frequent_columns(problem))
-        self.frequent = find_columns(positions[ranks], scales.take(ranks, axis=1))
-        self.frequent_ranks = ranks
+
+    def select_columns(self, locations: Locations) -> OwnColumns:
+        """locations are those of some of the shard's columns."""
+        indices, scales, own = self.decode_columns()
+        selected = own.ranks.searchsorted(locations.ranks)
+        return OwnColumns(indices[selected], scales.take(selected, axis=1), locations)
 
     def decode_locations(self) -> tuple[Indices, Locations]:
         locations = self._locations._replace(ranks=_decode_gaps(self._ranks))

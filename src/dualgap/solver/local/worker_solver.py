@@ -155,8 +155,13 @@ class WorkerSolver:
         last is this worker's result in the step that gave the model, if it was included.
         """
         updates, scale = last.updates if last else None, step.parameters.change_scale
+        features, shifts = step.parameters.frequent_features, step.parameters.drift_shifts
+        self.select_blocks(step.problem, step.selection)
+        knew_features = self._model.select_frequent_features(step.problem, step.payloads, features)
+        if shifts and not knew_features:
+            self._model.pass_inputs = None
         self.apply_model(step.problem, step.payloads, step.selection, updates, scale)
-        if shifts := step.parameters.drift_shifts:
+        if shifts:
             self._model.shift_drifts(decode_singles(shifts))
 
     def select_blocks(self, problem: Problem, selection: Sequence[BlockSelection]) -> None:

@@ -141,6 +141,18 @@ def move_anchor(
     return result
 
 
+def shift_anchor(anchor: Floats, solution: Floats) -> Floats:
+    """Return the anchor after a move to another solution, which keeps its momentum.
+
+    A weight that becomes 0 has no momentum, which would carry it across its threshold.
+    """
+    shifted = anchor.copy()
+    shifted[[CENTER, AVERAGE]] += solution - anchor[SOLUTION]
+    shifted[CENTER, (solution == 0) & (anchor[SOLUTION] != 0)] = 0.0
+    shifted[SOLUTION] = solution
+    return shifted
+
+
 def move_dense_anchor(rule: AnchorRule, anchor: Floats, solution: Floats) -> Floats:
     """Like move_anchor. These columns move together, so their momentum has no restart."""
     center = solution + rule.dense_momentum * (solution - anchor[SOLUTION])

@@ -1,34 +1,29 @@
-"""The most frequent columns of each shard, whose slopes have error feedback (see feedback.py).
+"""The most frequent sparse features of a job, on which the leader corrects each step.
 
-A feedback vector is in units of v. It has equally many elements for each shard, of which the last
-are 0 if the shard has fewer columns, and then one for each column of the dense block.
+They are selected once, when the statistics are complete. See feedback.py for their use.
 """
 
 import math
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Floats, Integers, Singles
-from dualgap.solver.kernels.limb_tables import MISSING
+from dualgap.solver.kernels.arrays import Floats, Indices, Integers, Singles
 from dualgap.solver.method.columns import compute_column, convert_to_grid
 from dualgap.solver.method.model_payloads import ShardColumns, ShardModel
-from dualgap.solver.parameters import SlopeTerms
-from dualgap.solver.problem import Problem
+from dualgap.solver.parameters import FrequentColumns, SlopeTerms
 
 FREQUENT_COUNT = 1024
 _MAX_SINGLE = 1e37
 
 
-def count_frequent_columns(problem: Problem) -> int:
-    """Return the number of elements per shard."""
-    return -(-min(FREQUENT_COUNT, problem.feature_count) // problem.shard_count)
-
-
 def find_frequent_ranks(scales: Singles, count: int) -> Integers:
     """Return the ascending ranks of the count columns with the largest S_j / M_j.
 
-    Workers and servers must agree on them, so equal values are taken in the order of their ranks.
+    Equal values are taken in the order of their ranks.
     """
     if scales.shape[1] <= count:
         return np.arange(scales.shape[1])
@@ -38,6 +33,36 @@ def find_frequent_ranks(scales: Singles, count: int) -> Integers:
     candidates = np.flatnonzero(np.divide(*scales, dtype=np.float64) >= limit)
     frequencies = scales[0, candidates] / scales[1, candidates].astype(np.float64)
     return np.sort(candidates[np.argsort(-frequencies, kind="stable")[:count]])
+
+
+def offer_columns(layout: ShardLayout, shard_index: int, columns: ShardColumns) -> FrequentColumns:
+    """Return the shard's candidates for select_frequent_features."""
+    ranks = find_frequent_ranks(columns.scales, FREQUENT_COUNT)
+    features = layout.find_features(shard_index, columns.positions[ranks])
+    return FrequentColumns(features.tobytes(), columns.scales.take(ranks, axis=1).tobytes())
+
+
+def select_frequent_features(offers: Sequence[FrequentColumns]) -> bytes:
+    """Return the ascending uint32 features, which do not depend on the layout of the shards."""
+    features = [decode_features(item.features) for item in offers]
+    scales = merge_rows(features, [np.frombuffer(item.scales, np.float32) for item in offers], 2)
+    candidates: Indices = np.sort(np.concatenate(features))
+    return bytes(candidates[find_frequent_ranks(scales, FREQUENT_COUNT)])
+
+
+def merge_rows(features: Sequence[Indices], parts: Sequence[Any], row_count: int) -> Any:
+    """Join the shards' matrices, whose columns belong to features, in the order of the features."""
+    matrix = np.hstack([part.reshape(row_count, -1) for part in parts])
+    return matrix.take(np.concatenate(features).argsort(), axis=1)
+
+
+def decode_features(content: bytes) -> Indices:
+    return np.frombuffer(content, np.uint32).copy()
+
+
+def select_shard_features(layout: ShardLayout, shard_index: int, content: bytes) -> bytes:
+    features = decode_features(content)
+    return bytes(features[layout.find_shards(features) == shard_index])
 
 
 def select_columns(model: ShardModel, ranks: Integers) -> ShardModel:
@@ -53,20 +78,17 @@ def decode_singles(content: bytes) -> Floats:
 
 
 def create_slope_terms(
-    problem: Problem, shard_index: int, columns: ShardColumns, model: ShardModel, ranks: Integers
+    features: bytes, columns: ShardColumns, model: ShardModel, ranks: Integers
 ) -> SlopeTerms:
-    count = count_frequent_columns(problem)
-    features = np.full(count, MISSING, np.uint32)
-    features[: len(ranks)] = problem.layout.find_features(shard_index, columns.positions[ranks])
-    values = compute_slope_terms(select_columns(model, ranks), columns.scales.take(ranks, 1), count)
-    return SlopeTerms(features.tobytes(), encode_singles(values))
+    values = compute_slope_terms(select_columns(model, ranks), columns.scales.take(ranks, 1))
+    return SlopeTerms(features, encode_singles(values))
 
 
 @compile_kernel()
-def compute_slope_terms(model: ShardModel, scales: Singles, count: int) -> Floats:
-    """Return count columns with three rows: the drift in units of v, the local momentum, and the
-    threshold within which a slope does not move a weight of 0."""
-    terms = np.zeros((3, count))
+def compute_slope_terms(model: ShardModel, scales: Singles) -> Floats:
+    """Return three rows: the drift in units of v, the local momentum, and the threshold within
+    which a slope does not move a weight of 0."""
+    terms = np.zeros((3, len(model.drift_indices)))
     for index in range(len(model.drift_indices)):
         column = compute_column(model.proximal, scales[0, index], scales[1, index])
         terms[0, index] = model.drift_indices[index] * column.drift_spacing * column.strength

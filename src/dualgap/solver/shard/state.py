@@ -9,7 +9,7 @@ import numpy as np
 from dualgap.errors import FormatVersionError
 from dualgap.rows.byte_planes import decode_planes, encode_planes
 from dualgap.solver.certificate.bounds import summarize_columns
-from dualgap.solver.kernels.arrays import Buffer, Floats, Indices, Integers, Singles
+from dualgap.solver.kernels.arrays import Buffer, Flags, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.codecs import (
     decode_integers,
     encode_integers,
@@ -27,20 +27,22 @@ from dualgap.solver.kernels.limb_tables import (
 from dualgap.solver.method.anchor import (
     ANCHOR_ROW_COUNT,
     CENTER,
+    SOLUTION,
     PackedAnchor,
     create_anchor,
     measure_columns,
     move_anchor,
     pack_anchor,
+    shift_anchor,
     solve_columns,
     unpack_anchor,
 )
 from dualgap.solver.method.column_sums import ColumnSums
 from dualgap.solver.method.frequent_columns import (
-    count_frequent_columns,
     create_slope_terms,
+    decode_features,
     decode_singles,
-    find_frequent_ranks,
+    offer_columns,
 )
 from dualgap.solver.method.model_payloads import (
     ShardColumns,
@@ -55,12 +57,15 @@ from dualgap.solver.method.model_payloads import (
 )
 from dualgap.solver.parameters import (
     ColumnSummary,
+    FrequentColumns,
     PendingSlopes,
     ProximalParameters,
     ShardReduction,
     ShardStep,
+    ShardSums,
     SlopeTerms,
     StepKind,
+    WeightShift,
 )
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.updates import DualSum, StatisticsSum, UpdateSum
@@ -88,7 +93,7 @@ class ShardState:
     job's starting model, and afterwards columns lists the columns of sums.
 
     parts has the first parts of the stored form, and at least the two that workers read.
-    frequent_ranks and slope_terms are not stored: only a model that apply_step returns has them.
+    slope_terms is not stored: only a model that apply_step returns has it.
     """
 
     index: int
@@ -98,7 +103,6 @@ class ShardState:
     anchor: PackedAnchor
     summary: ColumnSummary | None
     parts: tuple[Buffer, ...]
-    frequent_ranks: Integers | None = None
     slope_terms: SlopeTerms | None = None
 
     def encode_part(self, part: int) -> Buffer:
@@ -145,34 +149,51 @@ class ShardState:
         proximal: ProximalParameters,
         absent_fraction: float,
         pending: PendingSlopes | None,
-    ) -> ShardReduction:
-        """absent_fraction and pending are those of ShardStep."""
+        frequent_features: bytes = b"",
+    ) -> ShardSums:
+        """absent_fraction and pending are those of ShardStep. frequent_features are the shard's."""
         if self.summary is None:
             columns = create_columns(sums.binary.indices, *sums.compute_square_sums())
             weights = self._select_weights(columns.positions)
-            return ShardReduction(
-                *measure_columns(proximal, columns.scales, create_anchor(weights), weights)
-            )
+            measures = measure_columns(proximal, columns.scales, create_anchor(weights), weights)
+            offer = offer_columns(sums.problem.layout, self.index, columns)
+            return ShardSums(ShardReduction(*measures), offer)
         totals = np.zeros(len(ShardReduction._fields))
-        for _, scales, anchor, base_aggregate, aggregate, slopes in self._split_columns(
+        ranks, _ = self._find_ranks(frequent_features)
+        values = np.empty((2, len(ranks)))
+        for part, scales, anchor, base_aggregate, aggregate, slopes in self._split_columns(
             sums, pending
         ):
             solution = solve_columns(
                 proximal, scales, anchor, base_aggregate, aggregate, absent_fraction, *slopes
             )
             totals += measure_columns(proximal, scales, anchor, solution)
-        return ShardReduction(*totals.tolist())
+            own, offsets = _select_ranks(ranks, part)
+            values[:, own] = solution[offsets], aggregate[offsets]
+        scales = self.columns.scales.take(ranks, axis=1)
+        frequent = FrequentColumns(frequent_features, scales.tobytes(), values.tobytes())
+        return ShardSums(ShardReduction(*totals.tolist()), frequent)
 
     def apply_step(
-        self, sums: ColumnSums, proximal: ProximalParameters, step: ShardStep
+        self,
+        sums: ColumnSums,
+        proximal: ProximalParameters,
+        step: ShardStep,
+        frequent_features: bytes = b"",
     ) -> "ShardState":
-        """Return the next state, given its sums. proximal is that of this state."""
+        """Return the next state, given its sums. proximal is that of this state.
+
+        The shard's frequent_features select only the slope_terms.
+        """
         if step.proximal is None:
             return replace(self, sums=sums, parts=self.parts[:WEIGHTS_PART])
         base = self._start_model(sums, step.resets_weights) if self.summary is None else self
         count = len(base.weights)
         model = ShardModel(step.proximal, np.empty(count, np.int64), np.empty(count, np.int64))
         weights, packed = np.empty(count), np.empty_like(base.anchor)
+        shift = step.shift or WeightShift(b"", b"", b"")
+        shift_ranks, is_own = base._find_ranks(shift.features)
+        shifted = np.frombuffer(shift.sparse)[is_own]
         chunks = base._split_columns(sums, step.pending)
         for part, scales, anchor, base_aggregate, aggregate, slopes in chunks:
             solution = base.weights[part]
@@ -187,6 +208,9 @@ class ShardState:
                     *slopes,
                 )
                 anchor = move_anchor(step.rule, proximal, step.proximal, scales, anchor, solution)
+                own, offsets = _select_ranks(shift_ranks, part)
+                anchor[:, offsets] = shift_anchor(anchor[:, offsets], shifted[own])
+                solution = anchor[SOLUTION]
             elif step.start_hessian_fraction and self.summary is None and not step.resets_weights:
                 fraction, vectors = step.start_hessian_fraction, (aggregate, aggregate)
                 newton = step.proximal._replace(rho_scale=0.0, hessian_fraction=fraction)
@@ -199,12 +223,15 @@ class ShardState:
             pack_anchor(anchor, weights[part], packed, part.start)
         summary = summarize_columns(sums, step.repair, weights)
         parts = encode_model(model), base.parts[COLUMNS_PART]
-        if (ranks := base.frequent_ranks) is None:
-            ranks = find_frequent_ranks(base.columns.scales, count_frequent_columns(sums.problem))
-        terms = create_slope_terms(sums.problem, self.index, base.columns, model, ranks)
-        return ShardState(
-            self.index, sums, base.columns, weights, packed, summary, parts, ranks, terms
-        )
+        ranks, _ = base._find_ranks(frequent_features)
+        terms = create_slope_terms(frequent_features, base.columns, model, ranks)
+        return ShardState(self.index, sums, base.columns, weights, packed, summary, parts, terms)
+
+    def _find_ranks(self, content: bytes) -> tuple[Integers, Flags]:
+        """Return the ranks of this shard's among the encoded features, and which ones those are."""
+        features, layout = decode_features(content), self.sums.problem.layout
+        is_own = layout.find_shards(features) == self.index
+        return self.columns.positions.searchsorted(layout.find_positions(features[is_own])), is_own
 
     def _start_model(self, sums: ColumnSums, resets_weights: bool) -> "ShardState":
         """Return the starting weights on the complete sums. Only COLUMNS_PART is valid."""
@@ -233,18 +260,20 @@ class ShardState:
         )
         ranks, slopes = np.zeros(0, np.int64), np.zeros(0)
         if pending is not None:
-            features = np.frombuffer(pending.features, np.uint32)
-            layout = sums.problem.layout
-            positions, shards = layout.find_positions(features), layout.find_shards(features)
-            ranks = self.columns.positions.searchsorted(positions[shards == self.index])
-            slopes = decode_singles(pending.sparse)[shards == self.index]
+            ranks, is_own = self._find_ranks(pending.features)
+            slopes = decode_singles(pending.sparse)[is_own]
         for start in range(0, len(aggregate), _CHUNK_SIZE):
             part = slice(start, start + _CHUNK_SIZE)
             anchor = unpack_anchor(self.anchor, start, self.weights[part])
-            first, last = ranks.searchsorted([part.start, part.stop])
-            scales, own = self.columns.scales[:, part].copy(), slice(first, last)
+            scales, (own, offsets) = self.columns.scales[:, part].copy(), _select_ranks(ranks, part)
             vectors = base_aggregate[part], aggregate[part]
-            yield part, scales, anchor, *vectors, (ranks[own] - start, slopes[own])
+            yield part, scales, anchor, *vectors, (offsets, slopes[own])
+
+
+def _select_ranks(ranks: Integers, part: slice) -> tuple[slice, Integers]:
+    """Return the range of the ascending ranks that are within part, and their offsets in it."""
+    own = slice(*ranks.searchsorted([part.start, part.stop]))
+    return own, ranks[own] - part.start
 
 
 def create_shard_sums(problem: Problem, binary: LimbTable, valued: LimbTable) -> ColumnSums:
