@@ -15,12 +15,11 @@ from dualgap.coordinator.state.term import BlockTableCache
 from dualgap.ingest import importer
 from dualgap.migrations import offset_sampling
 from dualgap.migrations.offset_sampling import complete_summaries
-from dualgap.model.objective import Objective
 from dualgap.protocol.records import Partition
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.offset_statistics import create_offset_bins
 from dualgap.rows.summary import merge_summaries, summarize_rows
-from dualgap.solver.constant_model import fit_constant_model
+from dualgap.solver.losses.logistic import LogisticLoss
 from tests.protocol.test_default_gap import compute_constant_loss
 
 
@@ -61,7 +60,7 @@ def test_classes_and_partitions_outside_the_sample_use_the_offsets_of_the_others
         for label in (0, 1)
     }
     merged = merge_summaries(complete_summaries(partitions, samples, (0.0, 1.0)).values())
-    _, loss = fit_constant_model(Objective("logistic", 0.0, 1.0, True), merged, (0.0, 1.0))
+    loss = LogisticLoss().fit_constant_model(merged, (0.0, 1.0), True).loss_with_offsets
     assert loss == pytest.approx(compute_constant_loss("logistic", labels, offsets, None, True))
 
 

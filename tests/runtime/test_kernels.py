@@ -53,6 +53,14 @@ def test_cached_kernel_is_recompiled_when_a_callee_in_another_file_changes(run_c
     assert run_caller(22) == "22 compiled"
 
 
+def test_cached_kernel_is_recompiled_when_an_imported_module_changes(run_caller, tmp_path):
+    source = CALLER.replace("example.callee import get_value", "example import callee")
+    (tmp_path / "example/caller.py").write_text(source.replace("get_value", "callee.get_value"))
+    (tmp_path / "example/__init__.py").touch()
+    assert [run_caller(1), run_caller(1)] == ["1 compiled", "1 cached"]
+    assert run_caller(22) == "22 compiled"
+
+
 def test_callee_has_separate_cached_code_for_python_and_for_kernels(run_caller, tmp_path):
     call_from_python = "from example.callee import get_value; print(get_value())"
     assert run_caller(1) == "1 compiled"

@@ -17,7 +17,8 @@ from dualgap.solver.kernels.elementary import compute_exp, compute_log
 from dualgap.solver.kernels.fixed_point import EPSILON, choose_product_scales, split_product
 from dualgap.solver.kernels.limb_tables import MISSING, LimbTable, TableSum
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.method import losses
+from dualgap.solver.losses import kernels as losses
+from dualgap.solver.losses import squared
 from dualgap.solver.method.frequent_columns import find_frequent_ranks
 
 
@@ -131,7 +132,7 @@ def test_exp_and_log_have_the_stated_accuracy(random):
 
 
 @pytest.mark.parametrize("label", [0.0, 0.3, 1.0])
-@pytest.mark.parametrize("loss", losses.LOSS_CODES.values())
+@pytest.mark.parametrize("loss", [loss.code for loss in losses.LOSS_DEFINITIONS.values()])
 def test_dual_term_is_the_conjugate_of_the_loss(loss, label):
     for dual in label - np.array([0.02, 0.5, 0.9]):
         minimum = optimize.minimize_scalar(
@@ -141,7 +142,7 @@ def test_dual_term_is_the_conjugate_of_the_loss(loss, label):
 
 
 @pytest.mark.parametrize("label", [0.0, 0.3, 1.0])
-@pytest.mark.parametrize("loss", losses.LOSS_CODES.values())
+@pytest.mark.parametrize("loss", [loss.code for loss in losses.LOSS_DEFINITIONS.values()])
 def test_coordinate_step_gains_most_of_the_possible_increase(random, loss, label):
     for _ in range(100):
         dual, margin = label - random.choice([0, 1e-9, random.random(), 1]), random.normal(0, 4)
@@ -151,7 +152,7 @@ def test_coordinate_step_gains_most_of_the_possible_increase(random, loss, label
             term = losses.compute_dual_term(loss, dual + step, label)
             return step * margin + curvature * step**2 / 2 - term
 
-        limits = (-30, 30) if loss == losses.SQUARED else (label - 1 - dual, label - dual)
+        limits = (-30, 30) if loss == squared.CODE else (label - 1 - dual, label - dual)
         best = optimize.minimize_scalar(compute_cost, bounds=limits, options={"xatol": 1e-12}).fun
         matching_margin = losses.compute_matching_margin(loss, dual, label)
         step = losses.compute_coordinate_step(loss, dual, label, matching_margin, margin, curvature)

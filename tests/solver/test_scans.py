@@ -35,7 +35,7 @@ from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.margins import compute_margins
 from dualgap.solver.local.numbering import EMPTY_NUMBERING, list_features
 from dualgap.solver.local.square_sums import SquareSums
-from dualgap.solver.method.losses import SQUARED
+from dualgap.solver.losses import squared
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import create_problem
 
@@ -78,7 +78,7 @@ def select_blocks(keys):
 
 def evaluate_blocks(space, weights, keys=ALL_KEYS):
     dense = list(space.dense_features)
-    settings = RowSettings(SQUARED, 0.0, 1.0, 0.0, 1.0, 1.0, len(dense), False)
+    settings = RowSettings(squared.CODE, 0.0, 1.0, 0.0, 1.0, 1.0, len(dense), False)
     space.update_numberings()
     arguments = settings, weights[dense], space.look_up_weights(weights.take)
     scanner = BlockScanner(space, select_blocks(keys), *arguments)

@@ -78,7 +78,7 @@ class Model:
 
     def convert_margins(self, margins: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return the positive class's probabilities for the logistic loss, else the margins."""
-        return compute_sigmoid(margins) if self.metadata.objective.loss == "logistic" else margins
+        return compute_sigmoid(margins) if self.metadata.objective.has_probabilities else margins
 
     @property
     def weight_density(self) -> float:

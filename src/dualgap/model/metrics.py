@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError
 from dualgap.model.linear_model import Model, ModelMetadata, compute_sigmoid
+from dualgap.model.objective import PROBABILITY_LOSSES
 from dualgap.rows.labels import validate_labels
 from dualgap.rows.sampling import Floats, compute_positive_fractions, correct_labels_and_weights
 
@@ -72,7 +73,7 @@ def sum_sampled_metrics(
     """Also return the columns with the labels and weights that estimate the unsampled rows."""
     (margins, labels, weights), training_sums = columns, None
     if (class_labels := model.metadata.class_labels) and negative_sampling_rate != 1:
-        if model.metadata.objective.loss == "logistic":
+        if model.metadata.objective.has_probabilities:
             shifted = margins - math.log(negative_sampling_rate)
             training_sums = sum_metrics(model, shifted, labels, weights).get_training_sums()
         rate = negative_sampling_rate
@@ -134,7 +135,7 @@ def merge_metric_sums(
 def validate_calibration_bins(loss: str, calibration_bins: int | None) -> None:
     if calibration_bins is None:
         return
-    if loss != "logistic":
+    if loss not in PROBABILITY_LOSSES:
         raise InvalidInputError(f"--calibration-bins needs loss=logistic; the model has {loss}")
     if not 1 <= calibration_bins <= MAX_CALIBRATION_BIN_COUNT:
         raise InvalidInputError(
@@ -151,14 +152,14 @@ def report_metrics(
     mean_loss = sums.loss_sum / sums.weight_sum
     weight_sum, loss_sum = sums.get_training_sums()
     common = {"row_count": sums.row_count, "objective": loss_sum / weight_sum + sums.penalty}
-    if metadata.objective.loss == "squared":
+    if not metadata.objective.has_classes:
         return {**common, "rmse": math.sqrt(2 * mean_loss)}
     negatives, positives = sums.bins["negative_weight"], sums.bins["positive_weight"]
     pair_weight = float(positives.sum() * negatives.sum())
     ordered_pair_weight = float((positives * (np.cumsum(negatives) - negatives / 2)).sum())
     auc = ordered_pair_weight / pair_weight if pair_weight else None
-    if metadata.objective.loss == "hinge":
-        return {**common, "hinge_loss": mean_loss, "auc": auc}
+    if not metadata.objective.has_probabilities:
+        return {**common, f"{metadata.objective.loss}_loss": mean_loss, "auc": auc}
     ratio = report_calibration(sums.bins)["calibration_ratio"]
     fields = {**common, "log_loss": mean_loss, "auc": auc, "calibration_ratio": ratio}
     if calibration_bins is None:

@@ -10,6 +10,10 @@ from dualgap.schema.limits import MAX_MAGNITUDE
 
 Loss = Literal["logistic", "hinge", "squared"]
 LOSSES: tuple[Loss, ...] = get_args(Loss)
+# The losses whose labels are classes, and those whose margins are the logits of probabilities.
+# solver/losses has the other properties, which need Numba and which no reader of a model needs.
+CLASSIFICATION_LOSSES: tuple[Loss, ...] = ("logistic", "hinge")
+PROBABILITY_LOSSES: tuple[Loss, ...] = ("logistic",)
 
 
 class Objective(msgspec.Struct, frozen=True):
@@ -19,6 +23,14 @@ class Objective(msgspec.Struct, frozen=True):
     l1: float
     l2: float
     fit_intercept: bool
+
+    @property
+    def has_classes(self) -> bool:
+        return self.loss in CLASSIFICATION_LOSSES
+
+    @property
+    def has_probabilities(self) -> bool:
+        return self.loss in PROBABILITY_LOSSES
 
 
 def resolve_objective(

@@ -41,7 +41,7 @@ def write_model(stream: BinaryIO, model: Model) -> None:
     if model.metadata.specification.offset_column:
         inputs.append(helper.make_tensor_value_info("offsets", TensorProto.DOUBLE, ["rows"]))
         terms.append("offsets")
-    link = "Sigmoid" if model.metadata.objective.loss == "logistic" else "Identity"
+    link = "Sigmoid" if model.metadata.objective.has_probabilities else "Identity"
     nodes = [
         helper.make_node(
             "LabelEncoder",

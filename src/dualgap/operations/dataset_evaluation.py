@@ -7,7 +7,7 @@ from dualgap.checkpoints.committed_state import read_blocks
 from dualgap.checkpoints.stored_models import estimate_weight_count, read_weight_index
 from dualgap.errors import ConflictError, InvalidInputError, UnavailableError
 from dualgap.model.metrics import merge_metric_sums
-from dualgap.model.objective import Loss
+from dualgap.model.objective import CLASSIFICATION_LOSSES, Loss
 from dualgap.operations.block_groups import SCAN_BATCH_SIZE, batch_blocks, measure_block
 from dualgap.operations.worker_calls import Worker, create_operation_id, run_hedged_operations
 from dualgap.operations.worker_operations import BlockMetrics, EvaluateVersion
@@ -28,7 +28,8 @@ def validate_dataset(
     )
     if not any(partition.summary.row_count for partition in dataset.partitions):
         raise InvalidInputError(f"dataset {name!r} has no rows")
-    if loss == "squared" and any(part.negative_sampling_rate != 1 for part in dataset.partitions):
+    is_sampled = any(part.negative_sampling_rate != 1 for part in dataset.partitions)
+    if is_sampled and loss not in CLASSIFICATION_LOSSES:
         raise InvalidInputError("a negative sampling rate needs loss=logistic or loss=hinge")
 
 

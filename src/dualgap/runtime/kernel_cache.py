@@ -121,9 +121,12 @@ def _warn_of_missing_cache() -> None:
 
 @functools.cache
 def _compute_source_digest(module_name: str) -> str:
-    """Hash a module and, recursively, the modules of its package that it imports names from."""
+    """Hash a module and, recursively, the modules of its package that it imports with `from`."""
     source = Path(inspect.getfile(sys.modules[module_name])).read_text(encoding="utf-8")
     package_name = module_name.partition(".")[0]
-    imported_names = re.findall(rf"^from ({package_name}\.[\w.]+) import", source, re.MULTILINE)
-    digests = [_compute_source_digest(name) for name in imported_names]
+    pattern = rf"^from ({package_name}\b[\w.]*) import (\([^)]*|.*)"
+    digests: list[str] = []
+    for parent, names in re.findall(pattern, source, re.MULTILINE):
+        children = (f"{parent}.{name}" for name in re.findall(r"\w+", names))
+        digests += map(_compute_source_digest, [parent, *filter(sys.modules.get, children)])
     return xxhash.xxh3_128_hexdigest("".join([source, *digests]).encode())

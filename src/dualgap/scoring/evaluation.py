@@ -38,7 +38,7 @@ def evaluate_files(
     metadata = model.metadata
     validate_sampling_rate(negative_sampling_rate)
     metrics.validate_calibration_bins(metadata.objective.loss, calibration_bins)
-    if negative_sampling_rate != 1 and metadata.class_labels is None:
+    if negative_sampling_rate != 1 and not metadata.objective.has_classes:
         raise InvalidInputError("--negative-sampling-rate does not apply to the squared loss")
     parts, groups, pending_row_count = list[MetricSums](), _GroupSums(model), 0
     for path in list_partition_files(list_locations(paths)):
@@ -122,6 +122,6 @@ def _decode_group_name(name: bytes) -> str:
 def _report_group(metadata: ModelMetadata, name: str, sums: MetricSums) -> dict[str, Any]:
     fields = {"group": name, **metrics.report_metrics(metadata, sums)}
     del fields["objective"]  # The penalty belongs to no group.
-    if metadata.objective.loss == "logistic":
+    if metadata.objective.has_probabilities:
         fields |= metrics.report_calibration(sums.bins)
     return fields

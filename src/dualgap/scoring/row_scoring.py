@@ -98,7 +98,7 @@ def sum_numbers(
 
 
 def convert_margin(margin: float, model: Model) -> float:
-    if model.metadata.objective.loss != "logistic":
+    if not model.metadata.objective.has_probabilities:
         return margin
     odds = math.exp(-abs(margin))
     return (1 if margin >= 0 else odds) / (1 + odds)

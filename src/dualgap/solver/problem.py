@@ -18,10 +18,8 @@ from dualgap.rows.summary import (
     MIN_LARGE_VALUE,
     RowSummary,
     estimate_column_count,
-    get_residuals,
     get_square_sum,
 )
-from dualgap.solver.constant_model import fit_constant_model
 from dualgap.solver.kernels.fixed_point import (
     EPSILON,
     HEADROOM,
@@ -31,13 +29,13 @@ from dualgap.solver.kernels.fixed_point import (
     choose_product_scales,
     floor_to_power_of_two,
 )
+from dualgap.solver.losses.definition import LossDefinition
+from dualgap.solver.losses.kernels import LOSS_DEFINITIONS
+from dualgap.solver.losses.squared import MAX_RESIDUAL_RATIO
 
 Method = Literal["anchored", "cocoa+"]
 METHODS: tuple[Method, ...] = get_args(Method)
 
-# Squared-loss duals are clipped at this multiple of the label range, which rules out overflow.
-# Any clipped dual is still feasible, so the limit cannot make a certificate false.
-_MAX_RESIDUAL_RATIO = 2048.0
 # The fraction of the target gap that the rounding of products in v may use.
 _ROUNDING_FRACTION = 1e-4
 # A warm start keeps scales that are up to this many times coarser than those of a cold start.
@@ -120,6 +118,10 @@ class Problem(msgspec.Struct, frozen=True):
         return ShardLayout(self.shard_count, self.stripe_bits)
 
     @property
+    def loss(self) -> LossDefinition:
+        return LOSS_DEFINITIONS[self.objective.loss]
+
+    @property
     def column_count(self) -> int:
         """An estimate, on which no result may depend."""
         return self.sketched_column_count or min(self.feature_count, self.nonzero_count)
@@ -141,10 +143,9 @@ class Problem(msgspec.Struct, frozen=True):
     @property
     def starting_margin_shift(self) -> float:
         """Without an intercept, cold duals still fit the mean label, as columns usually can."""
-        if self.is_warm or self.objective.fit_intercept or self.objective.loss == "hinge":
+        if self.is_warm or self.objective.fit_intercept:
             return 0.0
-        label = self.mean_label
-        return label if self.class_labels is None else math.log(label / (1 - label))
+        return self.loss.compute_starting_margin(self.mean_label)
 
     @property
     def summation_error(self) -> float:
@@ -195,28 +196,6 @@ def choose_dense_features(summary: RowSummary) -> tuple[int, ...]:
     return tuple(sorted(features[-capacity:]))
 
 
-def find_class_labels(objective: Objective, summary: RowSummary) -> tuple[float, float] | None:
-    """Weighted labels between 0 and 1 are rates, which stand for a positive and a negative row.
-
-    summary must be that of the stored rows: any factor of the weights makes the rows look weighted.
-    """
-    if objective.loss == "squared":
-        return None
-    labels = [label for label, _ in summary.label_weights]
-    has_rates = 0 <= summary.min_label <= summary.max_label <= 1 and not {*labels} <= {0, 1}
-    if has_rates and (summary.max_weight, summary.weight_sum) != (1, summary.row_count):
-        return 0.0, 1.0
-    if len(labels) == 2:
-        return labels[0], labels[1]
-    listing = ", ".join(f"{label:g}" for label in labels)
-    cause = f"the rows have at least 3 ({listing}); use --loss squared for real-valued labels"
-    if len(labels) == 1:
-        cause = f"every row has label {listing} (only one class)"
-    elif has_rates:
-        cause += ", or --weight-column with the number of trials for rates"
-    raise InvalidInputError(f"loss {objective.loss!r} needs exactly 2 distinct labels, but {cause}")
-
-
 def create_problem(
     objective: Objective,
     method: Method,
@@ -236,28 +215,16 @@ def create_problem(
     dual_factor is the ratio of the rows' weights to those that they had in previous.
     """
     _validate_settings(method, target_gap, summary, feature_count)
-    class_labels = class_labels or find_class_labels(objective, summary)
-    residuals = get_residuals(summary)
-    mean_label = residuals.mean
-    if class_labels is not None:
-        mean_label = summary.label_sum / summary.weight_sum
-        mean_label = (mean_label - class_labels[0]) / (class_labels[1] - class_labels[0])
-        if len(summary.label_weights) == 2 and summary.label_weights[1][0] == class_labels[1]:
-            mean_label = max(mean_label, summary.label_weights[1][1] / summary.weight_sum)
-    constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary, mean_label)
-    intercept, constant_loss_with_offsets = fit_constant_model(objective, summary, class_labels)
-    constant_margin = intercept if summary.max_base_margin else constant_margin
-    max_dual, max_base_margin = 1.0, summary.max_base_margin
-    if class_labels is None:
-        deviation = max(residuals.maximum - constant_margin, constant_margin - residuals.minimum)
-        max_base_margin = min(max_base_margin, EPSILON * max(residuals.maximum, -residuals.minimum))
-        max_dual = _MAX_RESIDUAL_RATIO * max(deviation + max_base_margin, 1e-100)
+    loss = LOSS_DEFINITIONS[objective.loss]
+    class_labels = class_labels or loss.find_class_labels(summary)
+    constant = loss.fit_constant_model(summary, class_labels, objective.fit_intercept)
+    max_dual, max_base_margin = loss.bound_duals(summary, constant.margin)
     dense_features = choose_dense_features(summary)
     if previous is not None and _covers_columns(previous.dense_features, dense_features, summary):
         dense_features = previous.dense_features
     max_values = _bound_values(summary, dense_features, objective.fit_intercept)
     column_count = max(1, estimate_column_count([summary]))
-    tolerance = _choose_column_tolerance(objective, target_gap, constant_loss, column_count)
+    tolerance = _choose_column_tolerance(objective, target_gap, constant.loss, column_count)
     scales = _choose_scales(summary, max_dual, max_values, tolerance, weight_headroom)
     layout = ShardLayout(shard_count, choose_stripe_bits(feature_count, shard_count))
     if previous is not None and previous.stripe_bits and previous.shard_count == shard_count:
@@ -273,8 +240,8 @@ def create_problem(
         scales = previous.scales
     dual_factor *= previous.scales.dual_unit / scales.dual_unit if previous else 1.0
     solution_norms, tolerance_fraction = None, _TOLERANCE_FRACTION
-    if class_labels is None and max(max_values[1:], default=0) > _MIN_TOLERANCE_VALUE:
-        max_residual = max_dual / _MAX_RESIDUAL_RATIO
+    if loss.is_quadratic and max(max_values[1:], default=0) > _MIN_TOLERANCE_VALUE:
+        max_residual = max_dual / MAX_RESIDUAL_RATIO
         solution_norms = _bound_solution(objective, summary, max_residual, dense_features)
         large_column_count = sum(value > _MIN_TOLERANCE_VALUE for value in max_values[1:])
         if large_column_count > _MAX_NARROW_COLUMN_COUNT:
@@ -289,18 +256,18 @@ def create_problem(
         nonzero_count=summary.nonzero_count,
         weight_sum=float(summary.weight_sum),
         class_labels=class_labels,
-        mean_label=mean_label,
-        constant_margin=constant_margin,
-        constant_loss=constant_loss,
-        curvature=curvature,
+        mean_label=constant.mean_label,
+        constant_margin=constant.margin,
+        constant_loss=constant.loss,
+        curvature=constant.curvature,
         max_base_margin=max_base_margin,
         dense_features=dense_features,
         scales=scales,
         is_warm=previous is not None,
         inherited_dual_factor=dual_factor,
         keeps_sums=keeps_sums,
-        has_residual_labels=class_labels is None,
-        constant_loss_with_offsets=constant_loss_with_offsets,
+        has_residual_labels=not objective.has_classes,
+        constant_loss_with_offsets=constant.loss_with_offsets,
         solution_norms=solution_norms,
         tolerance_fraction=tolerance_fraction,
         sketched_column_count=column_count,
@@ -326,27 +293,6 @@ def _validate_settings(
         raise InvalidInputError(
             f"the rows have {summary.feature_count} features, but feature_count is {feature_count}"
         )
-
-
-def _fit_constant_model(
-    objective: Objective, summary: RowSummary, mean_label: float
-) -> tuple[float, float, float]:
-    """Return the intercept, the mean loss (kept positive, as a scale) and the mean curvature.
-
-    Those of a classification omit the base margins.
-    """
-    if objective.loss == "squared":
-        intercept, loss = fit_constant_model(objective, summary, None)
-        return intercept, max(loss, 5e-16 * intercept**2, 5e-101), 1.0
-    mean_label = min(1 - EPSILON, max(1e-100, mean_label))
-    rate = min(mean_label, 1 - mean_label)
-    if objective.loss == "hinge":
-        margin = math.copysign(1.0, mean_label - 0.5)
-        return (margin, 2 * rate, 0.3) if objective.fit_intercept else (0.0, 1.0, 0.3)
-    if not objective.fit_intercept:
-        return 0.0, math.log(2), rate * (1 - rate)
-    entropy = -rate * math.log(rate) - (1 - rate) * math.log1p(-rate)
-    return math.log(mean_label / (1 - mean_label)), entropy, rate * (1 - rate)
 
 
 def _covers_columns(kept: tuple[int, ...], chosen: tuple[int, ...], summary: RowSummary) -> bool:

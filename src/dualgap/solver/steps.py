@@ -359,7 +359,7 @@ def _compute_intercept_change(problem: Problem, row_sums: Sequence[float]) -> fl
     with a known value and slope."""
     label = problem.mean_label
     prediction = label + row_sums[GRADIENT_SUM] / problem.weight_sum
-    is_applicable = problem.objective.loss == "logistic" and problem.objective.fit_intercept
+    is_applicable = problem.objective.has_probabilities and problem.objective.fit_intercept
     if not (is_applicable and 0 < prediction < 1 and row_sums[CURVATURE_SUM]):
         return 0.0
     change = math.log(label * (1 - prediction) / (prediction * (1 - label)))

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
-from dualgap.model.objective import Loss, Objective, resolve_objective
+from dualgap.model.objective import PROBABILITY_LOSSES, Loss, resolve_objective
 from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
 from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.records import Dataset, JobOptions, Partition
@@ -27,7 +27,8 @@ from dualgap.schema.specification import (
 )
 from dualgap.solver.certificate.bounds import estimate_rounding_error
 from dualgap.solver.kernels.fixed_point import HEADROOM
-from dualgap.solver.problem import Problem, create_problem, find_class_labels
+from dualgap.solver.losses.kernels import LOSS_DEFINITIONS
+from dualgap.solver.problem import Problem, create_problem
 from dualgap.storage.digests import Digest
 from dualgap.storage.weights import WeightIndex
 from dualgap.training.manifest import Plan, Weighting, find_max_factor
@@ -148,7 +149,7 @@ def _create_weighted_plan(
         problem = create_problem_for_gap(
             compute_default_gap(constant_loss, estimate_rounding_error(problem, constant_loss))
         )
-    problem = replace(problem, has_sampling_offsets=options.loss == "logistic")
+    problem = replace(problem, has_sampling_offsets=problem.objective.has_probabilities)
     retired = None
     if previous and problem.keeps_sums:
         retired = _list_retired_partitions(partitions, weightings, previous)
@@ -195,7 +196,7 @@ def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> Class
     """Return the class labels that the stored rows have, whatever a job does to their weights."""
     summary = merge_summaries(partition.summary for partition in _remove_offset_bins(partitions))
     try:
-        return find_class_labels(Objective(loss, 0.0, 0.0, True), summary)
+        return LOSS_DEFINITIONS[loss].find_class_labels(summary)
     except InvalidInputError as error:
         names = {
             tuple(dict(item.summary.label_weights)): item.name for item in reversed(partitions)
@@ -234,7 +235,7 @@ def _remove_sketches(partition: Partition) -> Partition:
 def _has_obsolete_correction(plan: Plan) -> bool:
     """Tell whether the duals of plan belong to weighted negatives, where offsets now apply."""
     return (
-        plan.problem.objective.loss == "logistic"
+        plan.problem.objective.has_probabilities
         and not plan.problem.has_sampling_offsets
         and any(partition.negative_sampling_rate != 1 for partition in plan.partitions)
     )
@@ -321,7 +322,7 @@ def _summarize_partitions(
                 )
             parts = [
                 add_sampling_offset(part, rate)
-                if loss == "logistic"
+                if loss in PROBABILITY_LOSSES
                 else correct_summary(part, class_labels, rate)
                 for part in parts
             ]

@@ -34,32 +34,12 @@ from dualgap.solver.method.penalty import compute_conjugate, compute_penalty
 from dualgap.solver.parameters import ColumnSummary, DualRepair
 from dualgap.solver.problem import Problem
 
-# A bound, in multiples of EPSILON, on the error of one classification row's loss or dual term that
-# is not relative to the term. The entropy's slope reaches log(1 / EPSILON) = 36 near its ends.
-_ROW_ERROR = 256
-
 
 class Bounds(msgspec.Struct, frozen=True):
     """primal >= P(w) and 0 <= dual <= P*, in mean-loss units."""
 
     primal: float
     dual: float
-
-
-def choose_intercept_repair(
-    problem: Problem, dual_sum: float, upper_sum: float, lower_sum: float
-) -> DualRepair:
-    """Return the repair that makes the duals sum to 0. lower_sum is of the negated lower limits."""
-    if dual_sum == 0:
-        return DualRepair()
-    if problem.class_labels is None:
-        return DualRepair(1.0, -dual_sum / upper_sum, 0.0)
-    # A convex combination with the feasible point that has all duals at one of their limits.
-    if dual_sum > 0:
-        fraction = dual_sum / (dual_sum + lower_sum)
-        return DualRepair(1 - fraction, 0.0, fraction)
-    fraction = dual_sum / (dual_sum - upper_sum)
-    return DualRepair(1 - fraction, fraction, 0.0)
 
 
 def summarize_columns(
@@ -124,18 +104,17 @@ def choose_dual_scale(problem: Problem, columns: ColumnSummary) -> tuple[float, 
 
 def estimate_rounding_error(problem: Problem, constant_loss: float) -> float:
     """Return what compute_bounds adds to the gap of a model near the best constant one."""
-    is_squared = problem.class_labels is None
     term_count = problem.nonzero_count / problem.row_count + problem.dense_count + 2
     margin_error = EPSILON * (abs(problem.constant_margin) + problem.max_base_margin) * term_count
-    loss_error = margin_error * (margin_error + (math.sqrt(2 * constant_loss) if is_squared else 1))
-    row_error = 0.0 if is_squared else 2 * _ROW_ERROR * EPSILON
+    loss_error = margin_error * (margin_error + problem.loss.estimate_slope(constant_loss))
+    row_error = 2 * problem.loss.row_error * EPSILON
     return problem.summation_error * constant_loss + loss_error + row_error
 
 
 def compute_bounds(problem: Problem, columns: ColumnSummary, row_sums: Sequence[float]) -> Bounds:
     """Return true bounds. columns must cover every column, and row_sums every row exactly once."""
     _, conjugate = choose_dual_scale(problem, columns)
-    row_error = 0.0 if problem.class_labels is None else _ROW_ERROR * EPSILON * problem.weight_sum
+    row_error = problem.loss.row_error * EPSILON * problem.weight_sum
     base_margin_norm = problem.max_base_margin * math.sqrt(problem.weight_sum)
     margin_error = EPSILON * (columns.margin_norm + base_margin_norm)
     # A product with a weight of 0 adds no rounding error to a margin.

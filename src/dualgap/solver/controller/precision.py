@@ -71,7 +71,7 @@ def choose_resolutions(problem: Problem, precision: Precision) -> tuple[float, f
     """Return weight_resolution and drift_resolution of ProximalParameters."""
     weight_per_column = problem.weight_sum / precision.column_count
     resolution = Tuning(problem).weight_resolution * math.sqrt(precision.error * weight_per_column)
-    if problem.objective.loss == "hinge":
+    if not problem.loss.is_smooth:
         # Rounding the weights raises this loss by a term that is linear in the grid's spacing.
         resolution *= math.sqrt(precision.error)
     mean_square = 2 * problem.constant_loss + problem.curvature * problem.constant_margin**2

@@ -161,7 +161,7 @@ def compute_scale_change(
     damping = 1 + (signals.row_curvature / _SURPLUS_CURVATURE) ** 2
     change -= _SURPLUS_DECREASE * min(1.0, math.log(max(1.0, surplus))) / damping
     change = gain * signals.processed_fraction * (change + _EXCESS_GAIN * excess)
-    is_late = safeguard.step_count > _LATE_STEP_COUNT and not tuning.is_hinge
+    is_late = safeguard.step_count > _LATE_STEP_COUNT and tuning.is_smooth
     if is_late and row < _LATE_RESIDUAL_FRACTION * problem.target_gap < feature:
         return min(change, -_MIN_LATE_DECREASE * signals.processed_fraction)
     return change

@@ -18,7 +18,8 @@ class Constant:
     hinge: float
 
     def __get__(self, tuning: "Tuning", _: object) -> float:
-        return self.hinge if tuning.is_hinge else self.l2 + tuning.l1_fraction * (self.l1 - self.l2)
+        smooth_value = self.l2 + tuning.l1_fraction * (self.l1 - self.l2)
+        return smooth_value if tuning.is_smooth else self.hinge
 
 
 class Tuning:
@@ -58,7 +59,7 @@ class Tuning:
     margin_fraction = Constant(0.2, 0.1, 0.2)
 
     def __init__(self, problem: Problem) -> None:
-        self.is_hinge = problem.objective.loss == "hinge"
+        self.is_smooth = problem.loss.is_smooth
         self.l1_fraction = convert_l1(problem) / (convert_l1(problem) + problem.l2)
 
 

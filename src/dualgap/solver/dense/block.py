@@ -18,7 +18,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from dualgap.solver.certificate.bounds import (
-    choose_intercept_repair,
     sum_column_terms,
     summarize_columns,
 )
@@ -308,17 +307,17 @@ def choose_dense_repair(problem: Problem, state: DenseState) -> DualRepair:
     sums = decode_sums(problem, state)
     if problem.objective.fit_intercept:
         high_limbs = sums.valued.limbs[0:6:2]
-        return choose_intercept_repair(problem, *(float(limb[0]) for limb in high_limbs))
+        return problem.loss.choose_intercept_repair(*(float(limb[0]) for limb in high_limbs))
     channels = np.array(
         [sums.repair_dual_aggregate(DualRepair(*row))[0] for row in np.diag([1, 1, -1.0])]
     )
     channels[0] -= decode_vector(state.subgradient)
     column = channels[:, abs(channels[0]).argmax()]
     dual_sum, upper_sum, lower_sum = (column * np.sign(column[1])).tolist()
-    limit_sum = upper_sum if problem.class_labels is None else min(upper_sum, lower_sum)
+    limit_sum = problem.loss.bound_repairable_sum(upper_sum, lower_sum)
     if abs(dual_sum) >= _MAX_ROUNDING_FRACTION * limit_sum:
         return DualRepair()
-    return choose_intercept_repair(problem, dual_sum, upper_sum, lower_sum)
+    return problem.loss.choose_intercept_repair(dual_sum, upper_sum, lower_sum)
 
 
 @functools.lru_cache(2)

@@ -40,8 +40,8 @@ class MetricSchedule(msgspec.Struct, frozen=True):
 
     def is_due(self, problem: Problem, safeguard: Safeguard) -> bool:
         """The fallback needs a constant metric, and textbook CoCoA+ has none."""
-        is_variable = problem.objective.loss != "squared" and problem.method == "anchored"
-        if problem.objective.loss == "hinge":
+        is_variable = not problem.loss.is_quadratic and problem.method == "anchored"
+        if not problem.loss.is_smooth:
             is_variable &= problem.has_large_values and safeguard.step_count >= _FIRST_HINGE_STEP
         is_variable &= bool(problem.dense_features) and safeguard.step_fraction == 1
         return is_variable and safeguard.step_count >= self.next_step
@@ -63,7 +63,7 @@ def update_metric(
     )
     old, new = abs(np.diag(factor)), abs(np.diag(updated))
     has_changed = (np.maximum(old, new) > _MIN_CHANGE_RATIO * np.minimum(old, new)).any()
-    max_interval = _MAX_HINGE_INTERVAL if problem.objective.loss == "hinge" else step_count
+    max_interval = step_count if problem.loss.is_smooth else _MAX_HINGE_INTERVAL
     next_step = step_count + (_INTERVAL if has_changed else max_interval)
     schedule = MetricSchedule(next_step, min(objective, schedule.min_objective))
     return schedule, replace(state, factor=updated.tobytes())

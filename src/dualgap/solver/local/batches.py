@@ -44,13 +44,14 @@ from dualgap.solver.local.chunks import (
     WEIGHTS,
     Chunk,
 )
-from dualgap.solver.method.losses import (
-    LOSS_CODES,
-    SQUARED,
+from dualgap.solver.losses.kernels import (
+    bound_dual_term,
+    bound_slope,
     compute_derivatives,
     compute_dual_limits,
     compute_dual_term,
     compute_loss,
+    compute_row_residual,
 )
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
@@ -88,12 +89,12 @@ class RowSettings(NamedTuple):
 def create_row_settings(problem: Problem, is_cross_thread: bool = False) -> RowSettings:
     negative, positive = problem.class_labels or (0.0, 1.0)
     return RowSettings(
-        LOSS_CODES[problem.objective.loss],
+        problem.loss.code,
         negative,
         positive - negative,
         # Repaired duals sum to 0, so subtracting a constant from the labels leaves D unchanged.
         # It avoids cancellation when the labels are far from 0.
-        problem.constant_margin if problem.class_labels is None else 0.0,
+        problem.constant_margin if problem.loss.is_quadratic else 0.0,
         problem.scales.dual_unit,
         problem.scales.limit_scale,
         len(problem.dense_features),
@@ -184,15 +185,12 @@ def add_row_sums(
         loss_value = compute_loss(loss, margin, label)
         derivative, curvature = compute_derivatives(loss, margin, label)
         term = compute_dual_term(loss, repaired, label - center)
-        residual = loss_value - compute_dual_term(loss, dual, label) + dual * margin
-        repaired_residual = loss_value - term + repaired * margin
+        stored_term = compute_dual_term(loss, dual, label)
+        residual = compute_row_residual(loss, dual, label, margin, loss_value, stored_term)
+        repaired_residual = compute_row_residual(loss, repaired, label, margin, loss_value, term)
         bound = abs(dual) + abs(shift * dual_scale)
-        magnitude, slope = abs(term), 1.0
-        if loss == SQUARED:
-            magnitude, slope = bound * (abs(label - center) + bound), derivative
-            # The terms above cancel, which hides a small residual if the labels are large.
-            residual = compute_loss(loss, dual, -derivative)
-            repaired_residual = compute_loss(loss, repaired, -derivative)
+        magnitude = bound_dual_term(loss, term, bound, label - center)
+        slope = bound_slope(loss, derivative)
         sensitivity, terms = batch[TERM_COUNT + index] * slope, _TERMS + index
         batch[terms + LOSS_SUM * BATCH_SIZE] = weight * loss_value
         batch[terms + DUAL_SUM * BATCH_SIZE] = weight * (term - repaired * base_margin)

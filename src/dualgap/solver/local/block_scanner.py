@@ -31,7 +31,7 @@ from dualgap.solver.local.scans import (
     scan_tiles,
 )
 from dualgap.solver.local.windows import stream_parts
-from dualgap.solver.method.losses import SQUARED
+from dualgap.solver.losses import squared
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
 
@@ -121,7 +121,7 @@ class BlockScanner:
 
     def compute_gram_factor(self) -> Floats:
         """Return the factor that add_statistics gives. With squared loss, every slack is 1."""
-        settings = self._scan.settings._replace(loss=SQUARED)
+        settings = self._scan.settings._replace(loss=squared.CODE)
         return self._compute_factor(self._scan._replace(settings=settings))
 
     def _compute_factor(self, scan: Scan) -> Floats:

@@ -70,7 +70,7 @@ from dualgap.solver.local.chunks import (
 from dualgap.solver.local.decoder import decode_chunk
 from dualgap.solver.local.feature_space import rank_chunk
 from dualgap.solver.local.records import SparseRecords
-from dualgap.solver.method.losses import (
+from dualgap.solver.losses.kernels import (
     compute_coordinate_step,
     compute_dual_slack,
     compute_matching_margin,

@@ -58,11 +58,11 @@ from dualgap.solver.local.chunks import (
 from dualgap.solver.local.decoder import decode_chunk
 from dualgap.solver.local.feature_space import ScanWeights, rank_chunk
 from dualgap.solver.local.numbering import Numbering
-from dualgap.solver.method.losses import (
-    SQUARED,
+from dualgap.solver.losses.kernels import (
     compute_derivatives,
     compute_dual_slack,
     compute_loss,
+    select_summed_lower_limit,
 )
 from dualgap.solver.parameters import DualRepair
 
@@ -374,8 +374,7 @@ def _start_duals(
         stored = np.rint(batch[DUAL + index] * statistics.dual_factor)
         dual = np.rint(derived / quantum) * quantum if batch[DUAL + index] == UNSET_DUAL else stored
         batch[DUAL + index] = dual = min(upper, max(lower, dual)) if dual == dual else 0.0
-        # The limits of squared loss are symmetric, so the upper one is the row's whole weight.
-        lower *= settings.loss != SQUARED
+        lower = select_summed_lower_limit(settings.loss, lower)
         batch[_COEFFICIENTS + DUAL_CHANNEL * BATCH_SIZE + index] = sign * dual
         batch[_COEFFICIENTS + UPPER_CHANNEL * BATCH_SIZE + index] = sign * upper
         batch[_COEFFICIENTS + LOWER_CHANNEL * BATCH_SIZE + index] = -sign * lower

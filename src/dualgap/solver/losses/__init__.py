@@ -1,0 +1,1 @@
+"""One module for each loss, with its kernels and its LossDefinition."""
