@@ -6,12 +6,13 @@ A batch is one array with the fields below at constant offsets, which proves tha
 The dense block's values are a second array, with one row for each column.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from dualgap.runtime.intrinsics import prefetch_element
-from dualgap.runtime.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.certificate.row_sums import (
     CURVATURE_SUM,
     DUAL_MAGNITUDE,
@@ -167,34 +168,61 @@ def _subtract_exactly(left: float, right: float) -> tuple[float, float]:
     return difference, (difference + rounded_right - left) + (right - rounded_right)
 
 
+@compile_inline_kernel
+def _evaluate_dual(
+    settings: RowSettings, repair: DualRepair, dual: float, batch: Floats, index: int
+) -> tuple[float, float, float, float]:
+    """Return the repaired dual, its dual term, and the terms of DUAL_SUM and DUAL_MAGNITUDE."""
+    shift = (
+        repair.upper_fraction * batch[UPPER + index] + repair.lower_fraction * batch[LOWER + index]
+    ) * batch[DUAL_SCALE + index]
+    repaired, label = repair.scale * dual + shift, batch[LABEL + index] - settings.center
+    term, bound = compute_dual_term(settings.loss, repaired, label), abs(dual) + abs(shift)
+    weight, base_margin = batch[WEIGHT + index], batch[BASE_MARGIN + index]
+    magnitude = bound_dual_term(settings.loss, term, bound, label) + bound * abs(base_margin)
+    return repaired, term, weight * (term - repaired * base_margin), weight * magnitude
+
+
+def stack_probes(probes: Sequence[DualRepair]) -> Floats:
+    return np.array(probes, np.float64).reshape(-1, len(DualRepair._fields))
+
+
+@compile_kernel(_nrt=False)
+def add_probe_sums(
+    settings: RowSettings, probes: Floats, field: int, size: int, batch: Floats, sums: Floats
+) -> None:
+    """Add DUAL_SUM and DUAL_MAGNITUDE of the duals in field, for each row of probes, to sums."""
+    for probe in range(len(probes)):
+        repair = DualRepair(probes[probe, 0], probes[probe, 1], probes[probe, 2])
+        for index in range(size):
+            integer = batch[NEW_DUAL + index] if field == NEW_DUAL else batch[DUAL + index]
+            dual = integer * batch[DUAL_SCALE + index]
+            _, _, term, magnitude = _evaluate_dual(settings, repair, dual, batch, index)
+            batch[_TERMS + index], batch[_TERMS + BATCH_SIZE + index] = term, magnitude
+        sums[2 * probe] += sum_elements(batch, _TERMS, size)
+        sums[2 * probe + 1] += sum_elements(batch, _TERMS + BATCH_SIZE, size)
+
+
 @compile_kernel(_nrt=False)
 def add_row_sums(
     settings: RowSettings, repair: DualRepair, size: int, batch: Floats, sums: Floats
 ) -> None:
     """Add the terms of row_sums.py for DUAL and MARGIN."""
-    loss, center = settings.loss, settings.center
+    loss = settings.loss
     for index in range(size):
         weight, label, margin = batch[WEIGHT + index], batch[LABEL + index], batch[MARGIN + index]
-        base_margin, dual_scale = batch[BASE_MARGIN + index], batch[DUAL_SCALE + index]
-        dual = batch[DUAL + index] * dual_scale
-        shift = (
-            repair.upper_fraction * batch[UPPER + index]
-            + repair.lower_fraction * batch[LOWER + index]
-        )
-        repaired = repair.scale * dual + shift * dual_scale
+        dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
+        repaired, term, dual_term, magnitude = _evaluate_dual(settings, repair, dual, batch, index)
         loss_value = compute_loss(loss, margin, label)
         derivative, curvature = compute_derivatives(loss, margin, label)
-        term = compute_dual_term(loss, repaired, label - center)
         stored_term = compute_dual_term(loss, dual, label)
         residual = compute_row_residual(loss, dual, label, margin, loss_value, stored_term)
         repaired_residual = compute_row_residual(loss, repaired, label, margin, loss_value, term)
-        bound = abs(dual) + abs(shift * dual_scale)
-        magnitude = bound_dual_term(loss, term, bound, label - center)
         slope = bound_slope(loss, derivative)
         sensitivity, terms = batch[TERM_COUNT + index] * slope, _TERMS + index
         batch[terms + LOSS_SUM * BATCH_SIZE] = weight * loss_value
-        batch[terms + DUAL_SUM * BATCH_SIZE] = weight * (term - repaired * base_margin)
-        batch[terms + DUAL_MAGNITUDE * BATCH_SIZE] = weight * (magnitude + bound * abs(base_margin))
+        batch[terms + DUAL_SUM * BATCH_SIZE] = dual_term
+        batch[terms + DUAL_MAGNITUDE * BATCH_SIZE] = magnitude
         batch[terms + MARGIN_SENSITIVITY * BATCH_SIZE] = weight * sensitivity * sensitivity
         batch[terms + ROW_RESIDUAL * BATCH_SIZE] = weight * residual
         batch[terms + REPAIRED_RESIDUAL * BATCH_SIZE] = weight * repaired_residual

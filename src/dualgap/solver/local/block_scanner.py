@@ -10,7 +10,7 @@ from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor
 from dualgap.solver.kernels.arrays import Floats, Integers, Singles, allocate_aligned
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
-from dualgap.solver.local.batches import RowSettings, create_batch
+from dualgap.solver.local.batches import RowSettings, create_batch, stack_probes
 from dualgap.solver.local.block_table import TILE_SHIFT, BlockSelection, list_tiles
 from dualgap.solver.local.chunks import Chunk, Visits, check_chunk, create_chunk
 from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
@@ -102,12 +102,11 @@ class BlockScanner:
         self._scan = Scan(EVALUATION, settings, table, *space.numberings, dense_weights, weights)
 
     def evaluate_rows(
-        self, repair: DualRepair, duals: Integers, clock: Clock
+        self, repair: DualRepair, duals: Integers, clock: Clock, probes: Sequence[DualRepair] = ()
     ) -> tuple[int, Floats]:
-        count, row_sums, _ = self._scan_blocks(
-            self._scan._replace(duals=duals, repair=repair), clock
-        )
-        return count, row_sums[:SUM_COUNT]
+        """The row sums are followed by the probe sums."""
+        scan = self._scan._replace(duals=duals, repair=repair, probes=stack_probes(probes))
+        return self._scan_blocks(scan, clock)[:2]
 
     def compute_margins(self) -> Floats:
         """Return Scan.columns."""
@@ -201,16 +200,17 @@ class BlockScanner:
         def scan_group(thread: int, group: tuple[Visits, float]) -> Floats:
             if thread not in buffers:
                 buffers[thread] = create_chunk(scan.table), *create_batch(len(scan.dense_weights))
-            row_sums = allocate_aligned((SUM_COUNT + 1,), np.dtype(np.float64))
+            row_sums = allocate_aligned((sum_count,), np.dtype(np.float64))
             (visits, sign), (chunk, batch, dense) = group, buffers[thread]
             sums = parts[thread]._replace(row_sums=row_sums)
             scan_tiles(scan, visits, sign, chunk, batch, dense, sums)
             check_chunk(chunk, self._selection)
             return row_sums
 
+        sum_count = SUM_COUNT + 2 * len(scan.probes) + (scan.kind == STATISTICS)
         buffers: dict[int, tuple[Chunk, Floats, Floats]] = {}
         parts = [self._create_sums(scan) for _ in range(self._thread_count)]
         blocks = [self._space.blocks[item.key] for item in self._selection]
         with closing(stream_parts(blocks, list_groups())) as groups:
             sums = self._space.threads.deal_items(scan_group, groups, self._thread_count)
-        return self._starts[len(sums)], sum(sums, np.zeros(SUM_COUNT + 1)), parts
+        return self._starts[len(sums)], sum(sums, np.zeros(sum_count)), parts

@@ -52,8 +52,10 @@ from dualgap.solver.local.batches import (
     UPPER,
     WEIGHT,
     RowSettings,
+    add_probe_sums,
     add_row_sums,
     load_batch,
+    stack_probes,
     transform_dense,
 )
 from dualgap.solver.local.block_table import SHARED, BlockTable
@@ -84,6 +86,8 @@ _SLOPE, _OFFSET, _GAIN = 1, 2, 3
 # _STEP is the unrounded step per unit of row weight. The last three are terms of PassMeasures.
 _MATCHING_MARGIN, _LOCAL_MARGIN, _CURVATURE, _STEP, _MEASURES = SCRATCH_FIELDS[:5]
 MEASURE_COUNT = 3
+# The rows of ThreadState.probe_sums: after every visit, before first visits, and before others.
+AFTER_VISITS, BEFORE_FIRST_VISITS, BEFORE_LATER_VISITS = range(3)
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 # Shared and valued records are prefetched this many entries ahead, and so are the first private
 # records of the row that is this many rows ahead.
@@ -103,6 +107,7 @@ class PassSettings(NamedTuple):
     inactive_fraction: float
     scales: ProductScales
     repair: DualRepair
+    probes: Floats = stack_probes(())
 
 
 class DenseModel(NamedTuple):
@@ -131,6 +136,7 @@ class ThreadState(NamedTuple):
     dense_offsets: Floats
     dense_sums: Integers
     row_sums: Floats
+    probe_sums: Floats
     measures: Floats
     batch: Floats
     dense: Floats
@@ -196,6 +202,10 @@ def visit_tiles(
             _add_dense_changes(model.scales, size, batch, dense, state.dense_sums)
             if call.has_row_sums:
                 add_row_sums(settings.rows, settings.repair, size, batch, state.row_sums)
+            before = BEFORE_FIRST_VISITS if call.has_row_sums else BEFORE_LATER_VISITS
+            for field, sums in (NEW_DUAL, AFTER_VISITS), (DUAL, before):
+                probe_sums = state.probe_sums[sums]
+                add_probe_sums(settings.rows, settings.probes, field, size, batch, probe_sums)
             _measure_steps(settings, size, batch, state.measures)
             row_count += size
     return row_count

@@ -24,6 +24,9 @@ from dualgap.solver.local.block_table import (
 )
 from dualgap.solver.local.chunks import CHUNK_TILE_COUNT, Chunk, Visits, check_chunk, create_chunk
 from dualgap.solver.local.coordinate_pass import (
+    AFTER_VISITS,
+    BEFORE_FIRST_VISITS,
+    BEFORE_LATER_VISITS,
     MEASURE_COUNT,
     Call,
     DenseModel,
@@ -97,6 +100,7 @@ class PassRunner:
         self._states = threads.map_items(self._create_state, [thread_count] * thread_count)
         self._chunks: dict[tuple[int, bool], tuple[Chunk, Chunk]] = {}
         self._private_progress = [0.0] * thread_count
+        self._visit_counts = [0] * thread_count
         self.progress = 0.0
 
     def visit_rows(self, clock: Clock) -> int:
@@ -129,9 +133,21 @@ class PassRunner:
             records.private["change"][1:] += state.private["change"][1:]
             records.private_sums[1:] += state.private_sums[1:]
         for state in others:
-            for name in ("dense_sums", "row_sums", "measures"):
+            for name in ("dense_sums", "row_sums", "probe_sums", "measures"):
                 getattr(total, name)[:] += getattr(state, name)
         return total
+
+    def combine_probe_sums(self, sums: Floats, is_complete: bool) -> Floats:
+        """Return WorkerReport.probe_sums, given those of merge_threads.
+
+        The term before a visit has the bits of the term after the previous one, so they cancel.
+        The error of a summation grows with its terms, which the magnitudes' factor accounts for.
+        """
+        before = sums[BEFORE_LATER_VISITS] + (0 if is_complete else sums[BEFORE_FIRST_VISITS])
+        result: Floats = sums[AFTER_VISITS] + before
+        result[::2] = sums[AFTER_VISITS, ::2] - before[::2]
+        result[1::2] *= max(1.0, sum(self._visit_counts) / max(1, len(self._duals)))
+        return result
 
     def _run_pass(self, visits: Visits, row_count: int, clock: Clock) -> int:
         is_first_visit, thread_count = self.progress == 0, len(self._states)
@@ -185,6 +201,7 @@ class PassRunner:
             self._settings, table, call, self._duals, model, self._records, state, chunks
         )
         check_chunk(chunks[0], self._rows.selection)
+        self._visit_counts[thread] += row_count
         return row_count
 
     def _create_state(self, thread_count: int) -> ThreadState:
@@ -203,6 +220,7 @@ class PassRunner:
             allocate_aligned(shape, floats),
             allocate_aligned((DUAL_LIMB_COUNT, dense_count), integers),
             allocate_aligned((SUM_COUNT,), floats),
+            allocate_aligned((3, 2 * len(self._settings.probes)), floats),
             allocate_aligned((MEASURE_COUNT,), floats),
             *create_batch(dense_count),
             allocate_aligned((BATCH_SIZE, *shape), floats),

@@ -41,8 +41,10 @@ from dualgap.solver.local.batches import (
     UPPER,
     WEIGHT,
     RowSettings,
+    add_probe_sums,
     add_row_sums,
     load_batch,
+    stack_probes,
     sum_dense_products,
 )
 from dualgap.solver.local.block_table import SHARED, TARGET_MASK, BlockTable
@@ -124,10 +126,12 @@ class Scan(NamedTuple):
     squares: Singles = np.zeros(0, np.float32)
     slot_squares: Floats = np.zeros(0)
     columns: Floats = np.zeros((3, 0))
+    probes: Floats = stack_probes(())
 
 
 class ThreadSums(NamedTuple):
-    """row_sums is followed by the loss of the constant model. factor is triangular.
+    """row_sums is followed by the probe sums of an evaluation, or by the loss of the constant
+    model in statistics. factor is triangular.
 
     limbs and squares are those of the private numbers, whose squares are binary and valued.
     """
@@ -166,6 +170,7 @@ def scan_tiles(
                 _add_margins(weights, weights.doubles, chunk, start, size, batch)
             if scan.kind == EVALUATION:
                 add_row_sums(settings, scan.repair, size, batch, sums.row_sums)
+                add_probe_sums(settings, scan.probes, DUAL, size, batch, sums.row_sums[SUM_COUNT:])
             elif scan.kind == MARGINS:
                 _store_columns(chunk, start, size, batch, scan.columns)
             elif scan.kind == SLACK_FACTOR:

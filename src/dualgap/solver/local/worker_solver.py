@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.block import decode_changes, decode_matrix, decode_vector
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.batches import create_row_settings
+from dualgap.solver.local.batches import create_row_settings, stack_probes
 from dualgap.solver.local.block_scanner import (
     NO_WEIGHTS,
     BlockScanner,
@@ -145,9 +146,13 @@ class WorkerSolver:
     def evaluate_blocks(self, step: StepInput, clock: Clock) -> StepResult:
         scanner = self._create_scanner(step, True)
         duals = expand_duals(step.duals, self.threads)
-        count, row_sums = scanner.evaluate_rows(step.parameters.repair, duals, clock)
+        repair, probes = step.parameters.repair, step.parameters.probes
+        count, sums = scanner.evaluate_rows(repair, duals, clock, probes)
+        row_sums, probe_sums = tuple(sums[:SUM_COUNT].tolist()), tuple(sums[SUM_COUNT:].tolist())
         row_count = int(scanner.table.first_rows[count])
-        return StepResult(WorkerReport(len(duals), row_count, tuple(row_sums.tolist())), count)
+        return StepResult(
+            WorkerReport(len(duals), row_count, row_sums, probe_sums=probe_sums), count
+        )
 
     def prepare_step(self, step: StepInput, last: StepResult | None) -> None:
         """Apply the model for solve_step.
@@ -213,6 +218,7 @@ class WorkerSolver:
             passes.inactive_fraction,
             problem.scales.sparse,
             parameters.repair,
+            stack_probes(parameters.probes),
         )
         self._model.pass_inputs = None
         model = self._create_dense_model(step, last), self._model.records
@@ -227,6 +233,7 @@ class WorkerSolver:
         if repair is not None and any(item.key == repair.block_key for item in step.selection):
             runner.change_duals(*choose_dual_changes(problem, repair, rows, duals, generator))
         totals, factor = runner.merge_threads(), b""
+        probe_sums = runner.combine_probe_sums(totals.probe_sums, row_count == len(duals))
         if parameters.resets_metric or parameters.measures_gram:
             factor = self._compute_dense_factor(step, duals, runner.progress).tobytes()
         report = WorkerReport(
@@ -241,6 +248,7 @@ class WorkerSolver:
             runner.progress,
             step.selection[0].key if settings.is_repair else None,
             self._model.encode_frequent_sums(problem),
+            probe_sums=tuple(probe_sums.tolist()),
         )
         return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
 
