@@ -60,7 +60,7 @@ def test_deleted_rows_leave_the_memory_and_disks_of_present_and_absent_workers()
     workers = simulation.cluster.list_machines("worker")
 
     def count_blocks(machine):
-        return len(machine.node._store.blocks), len(machine.disks[0].list_files())
+        return len(machine.node._rows.open_blocks.blocks), len(machine.disks[0].list_files())
 
     async def delete_rows():
         await run_job(simulation, "model")
@@ -91,7 +91,7 @@ def test_deleted_partition_is_unmapped_and_loses_its_spare_copies_while_others_s
         for machine in workers:
             await simulation.client.network.call(machine.address, CacheBlocks(deleted), 5.0)
         assert all(map(count_files, workers))
-        stores = [machine.node._store.open_blocks.packed_blocks for machine in workers]
+        stores = [machine.node._rows.open_blocks.packed_blocks for machine in workers]
         blocks = weakref.WeakSet(store[key] for store in stores for key in keys & store.keys())
         assert len(blocks) >= len(keys)
         await simulation.client.send_change(api.DeleteDataset("window", ("p0",)))

@@ -14,7 +14,7 @@ from dualgap.worker import operations
 @pytest.mark.parametrize("failure_count", [1, 20])
 def test_slow_failure_is_retried_a_bounded_number_of_times(monkeypatch, failure_count):
     monkeypatch.setattr(operations, "POLL_SECONDS", 0.01)
-    polled, start_count, has_replied = operations._PolledOperations(), 0, asyncio.Event()
+    polled, start_count, has_replied = operations.PolledOperations(), 0, asyncio.Event()
 
     async def fail_after_one_poll(_):
         nonlocal start_count

@@ -28,6 +28,7 @@ from dualgap.training import memory
 from dualgap.training.manifest import Block
 from dualgap.worker import open_blocks
 from dualgap.worker.row_store import RowStore
+from dualgap.worker.shared_rows import SharedRows
 from tests.storage.fakes import MemoryCluster, use_virtual_time
 
 
@@ -106,7 +107,7 @@ async def create_store(directory, is_writable, memory_fraction):
     byte_count = int(memory_fraction * open_blocks.count_stored_bytes(blocks))
     context = NodeContext("worker", "", "", "", None, None, None, memory_byte_count=byte_count)
     cache = block_cache.BlockCache(CacheDisk(directory), client, is_writable)
-    return RowStore(context, client, cache), blocks
+    return RowStore(context, client, SharedRows(cache, 1, byte_count)), blocks
 
 
 @pytest.mark.parametrize("is_scan", [False, True])
@@ -124,12 +125,12 @@ async def test_header_that_changes_after_its_verification_is_never_used(tmp_path
     async def read_header():
         if is_scan:
             return (await read_packed_blocks(cache, [block], 1))[0].header
-        opened = open_blocks.OpenBlocks(cache, store.threads, None)
-        await opened.open_blocks([block], 0)
+        opened = open_blocks.OpenBlocks(cache, 1, lambda: 2**30)
+        await opened.open_blocks([block])
         return opened.packed_blocks[block.key].header
 
     store, (block, *_) = await create_store(tmp_path, True, 1000)
-    cache, offsets = store._block_cache, []
+    cache, offsets = store._shared.cache, []
     get_ranges, cache.get_ranges = cache.get_ranges, read_and_damage_ranges
     expected = await read_header()
     for offset in range(HEADER_SIZE):
@@ -161,7 +162,7 @@ async def test_audit_gets_the_memory_of_the_ranked_copies(tmp_path, monkeypatch)
     store, blocks = await create_store(tmp_path, True, 1000)
     await store.load_rows(blocks)
     assert await store.run_solver(copy_blocks)
-    async with store.suspend_copies():
+    async with store._shared.suspend_copies():
         assert not await store.run_solver(copy_blocks)
     assert await store.run_solver(copy_blocks)
 
@@ -181,7 +182,7 @@ async def test_only_rows_beyond_the_memory_are_streamed(tmp_path, is_writable, m
     await store.load_rows(blocks)
     opened = store.open_blocks
     resident = [item for item in blocks if opened.packed_blocks[item.key].source is None]
-    limit = memory.compute_resident_bytes(opened.memory_byte_count, 40_000, 0)
+    limit = memory.compute_resident_bytes(store._shared.memory_byte_count, 40_000, 0)
     expected_size = min(limit, open_blocks.count_stored_bytes(blocks))
     assert open_blocks.count_stored_bytes(resident) == pytest.approx(expected_size, rel=0.2)
     assert bool(list(tmp_path.iterdir())) == is_writable

@@ -147,16 +147,17 @@ def test_job_does_not_wait_for_a_preload():
 
 
 def test_preload_may_overtake_the_first_load_of_a_job():
-    async def preload_when_load_ends(worker):
-        async with worker._store._load_lock:
-            await wait_until(worker._job_lock.locked)
-        # The job's first load waits for the lock, but has not resumed yet.
-        await worker._preload_blocks(PreloadBlocks(list_blocks("p2")))
+    async def preload_before_loads(worker):
+        open_job = worker._jobs.open_job
 
-    async def start_load(worker):
-        asyncio.get_running_loop().create_task(preload_when_load_ends(worker))
+        async def open_job_and_preload(request):
+            job = await open_job(request)
+            await worker._preload_blocks(PreloadBlocks(list_blocks("p1")))
+            return job
 
-    assert run_job(start_load) == []
+        worker._jobs.open_job = open_job_and_preload
+
+    assert run_job(preload_before_loads) == []
 
 
 @pytest.mark.parametrize("feature", [0, 1], ids=["new_slot", "new_number"])

@@ -106,7 +106,7 @@ class Leader:
         has_server_set, runner = heartbeat.server_set_id == self._server_set_id, self._jobs.runner
         return HeartbeatReply(
             self._membership.get_heartbeat_seconds(),
-            runner is not None,
+            self._term.list_running_jobs(),
             self._server_set_id,
             None if has_server_set else self._server_set,
             self._term.writer.register.cluster_id,

@@ -3,6 +3,7 @@
 import msgspec
 
 from dualgap.protocol.api import Role
+from dualgap.storage.digests import Digest
 from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Request
 
@@ -23,6 +24,7 @@ class NodeIdentity(msgspec.Struct, frozen=True):
     has_import_directory: bool = False
     protocol_version: int = 0
     disk_byte_count: int | None = None
+    thread_count: int = 1
 
 
 class GetIdentity(Request[NodeIdentity], frozen=True):
@@ -48,9 +50,25 @@ class AnnounceLeader(Request[None], frozen=True):
 
 
 class NodeLoad(msgspec.Struct, frozen=True):
+    """has_operation means that an import, an evaluation or an audit uses a worker's cores."""
+
     free_byte_count: int = 0
     is_writable: bool = True
     is_stopping: bool = False
+    has_operation: bool = False
+
+
+class RunningJobs(msgspec.Struct, frozen=True, array_like=True):
+    """The plans of the jobs that were running when last_id was the leader's newest id.
+
+    Nodes keep state and fencing by plan, which names its job. This only tells them what to evict.
+    """
+
+    last_id: AttemptId = (0, 0)
+    plans: tuple[Digest, ...] = ()
+
+    def has_stopped(self, plan: Digest, last_request_id: AttemptId) -> bool:
+        return last_request_id <= self.last_id and plan not in self.plans
 
 
 class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
@@ -61,7 +79,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
     """
 
     interval_seconds: float
-    is_training: bool
+    running_jobs: RunningJobs
     server_set_id: tuple[int, int]
     server_set: ServerSet | None
     cluster_id: str

@@ -31,6 +31,7 @@ from dualgap.membership.heartbeats import (
     ListReachableNodes,
     NodeIdentity,
     NodeLoad,
+    RunningJobs,
 )
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
 from dualgap.node.context import NodeContext
@@ -64,7 +65,7 @@ JOIN_WARNING_SECONDS = 5.0
 JOIN_BACKOFF_FRACTION = 0.2
 MIN_JOIN_DELAY_SECONDS, MAX_JOIN_DELAY_SECONDS, MAX_WORKER_JOIN_DELAY_SECONDS = 0.04, 0.3, 8.0
 REGISTRATION_PREFIX = "nodes/"
-# A node releases a job's memory when no job is active and it has had no work for this long.
+# A node releases the updates of a stopped job after this long without a request for that job.
 IDLE_SECONDS = 5.0
 
 
@@ -105,6 +106,7 @@ class LeaderLink:
             context.memory_byte_count,
             has_import_directory=role == "worker" and context.import_directory is not None,
             protocol_version=PROTOCOL_VERSION,
+            thread_count=context.thread_count,
         )
         self.blobs = BlobClient(context.network)
         self._registration_key = get_registration_key(role, context.node_id)
@@ -123,9 +125,8 @@ class LeaderLink:
         self._confirmation_time = -math.inf  # When the last heartbeat that a leader answered began.
         self._confirmations = Notifier()
         self._unanswered_counts: dict[str, int] = {}
-        self._is_training = False
+        self.running_jobs = RunningJobs()
         self._speed: float | None = None
-        self._last_work_time = 0.0
         self._poll_seconds = 0.0
         # A number in [0, 1) that spreads the polls of different nodes over time.
         self._jitter = xxh32_intdigest(context.node_id.encode()) / 2**32
@@ -150,19 +151,17 @@ class LeaderLink:
         """Whether a leader has answered since the last use_registered_servers."""
         return self._server_set_id is not None
 
-    def record_work(self) -> None:
-        self._last_work_time = get_loop_time()
+    def record_running_jobs(self, jobs: RunningJobs) -> None:
+        if jobs.last_id >= self.running_jobs.last_id:
+            self.running_jobs = jobs
 
-    async def wait_until_idle(self) -> None:
-        while True:
-            await asyncio.sleep(IDLE_SECONDS)
-            if not self._is_training and get_loop_time() - self._last_work_time > IDLE_SECONDS:
-                return
+    async def wait_for_heartbeat(self) -> None:
+        await self._confirmations.wait_for_notification(HEARTBEAT_TIMEOUT)
 
     async def wait_until_unneeded(self) -> None:
         """Return once no job has blocks on this node, or no leader answers."""
-        while self._is_training and get_loop_time() < self._confirmation_time + READ_TIMEOUT:
-            await self._confirmations.wait_for_notification(HEARTBEAT_TIMEOUT)
+        while self.running_jobs.plans and get_loop_time() < self._confirmation_time + READ_TIMEOUT:
+            await self.wait_for_heartbeat()
             if not self._is_needed:
                 return
 
@@ -400,8 +399,8 @@ class LeaderLink:
                 return reply.address
             await self.binding.adopt_cluster_id(reply.cluster_id)
             self._leader_address, self._has_leader, self._version_error = address, True, None
-            self._is_training, self._is_needed = reply.is_training, reply.is_needed
-            self._speed = reply.speed
+            self.record_running_jobs(reply.running_jobs)
+            self._speed, self._is_needed = reply.speed, reply.is_needed
             if heartbeat.block_keys is not None and not unanswered_count:
                 self._reported_keys = heartbeat.block_keys
             elif reply.server_set is not None or unanswered_count:

@@ -1,7 +1,8 @@
 """The peak memory of a job on servers and workers. docs/performance.md has the measurements."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from typing import TypeVar
 
 from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.membership.heartbeats import NodeIdentity
@@ -16,7 +17,10 @@ DUAL_BYTES_PER_ROW = 16
 MAX_RESIDENT_FRACTION = 0.9
 # A job is admitted only if it also fits without this percentage of the workers.
 MAX_LOST_PERCENT = 30
+# Apart from the largest, the states of stopped jobs take at most this fraction of a node's memory.
+MAX_RETAINED_FRACTION, MAX_RETAINED_JOB_COUNT = 0.25, 32
 _REMEDY = "add machines, or use fewer rows or distinct features"
+Key = TypeVar("Key")
 
 
 def estimate_shard_bytes(problem: Problem) -> float:
@@ -49,6 +53,29 @@ def estimate_worker_columns(
             sample.append(summary)
             row_count += summary.row_count
     return max(estimate_column_count(sample), problem.sketched_column_count / worker_count)
+
+
+def select_evicted_jobs(
+    sizes: Mapping[Key, float], required: float, available: float | None
+) -> list[Key]:
+    """Return the stopped jobs to evict, so that a node has required bytes for the running ones.
+
+    sizes has the oldest job first. The largest costs the most to load again, so it goes last.
+    """
+    if not sizes:
+        return []
+    available = available or math.inf
+    largest = max(reversed(list(sizes)), key=sizes.__getitem__)
+    room, evicted = available - required - sizes[largest], []
+    if room < 0:
+        room, evicted = available - required, [largest]
+    room, count = min(room, MAX_RETAINED_FRACTION * available), 1
+    for key in reversed([key for key in sizes if key != largest]):
+        if 0 < sizes[key] <= room and count < MAX_RETAINED_JOB_COUNT:
+            room, count = room - sizes[key], count + 1
+        else:
+            evicted.append(key)
+    return evicted
 
 
 def require_memory(

@@ -50,7 +50,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     """Leader to worker: load rows and committed duals in the background, for later attempts.
 
     If it lacks the memory, it releases all except owned_block_ids, or raises MemoryFullError.
-    It keeps its last updates for active_plans, whose jobs are running or suspended. With
+    It may evict the state of any other job than those of running_plans. With
     prepares_pass, it also does the part of its first pass that depends only on the rows.
     """
 
@@ -60,7 +60,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     blocks: tuple[Block, ...]
     groups: tuple[DualGroup, ...]
     owned_block_ids: tuple[int, ...] = ()
-    active_plans: tuple[Digest, ...] = ()
+    running_plans: tuple[Digest, ...] = ()
     prepares_pass: bool = False
 
 

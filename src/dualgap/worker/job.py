@@ -1,5 +1,6 @@
 """A worker's part of an attempt: load, pull, solve, and stage the result."""
 
+import contextlib
 import dataclasses
 from collections.abc import Awaitable, Sequence
 from itertools import chain
@@ -47,9 +48,9 @@ class WorkerJob:
         exchange: ShardExchange,
         plan: Digest,
         problem: Problem,
-        results: RecentResults,
     ) -> None:
-        self.plan, self._results = plan, results
+        self.plan = plan
+        self._results: RecentResults = {}
         self._context, self._blobs, self._store, self._exchange = context, blobs, store, exchange
         self._problem = problem
         self._blocks: dict[int, Block] = {}
@@ -76,6 +77,10 @@ class WorkerJob:
                     )
         return byte_count
 
+    def release_results(self) -> None:
+        self._results = {}
+        self._preparation.cancel_tasks()
+
     async def run_task(
         self, request: RunTask, control: AttemptControl
     ) -> WorkerResult | TransferFailure:
@@ -83,9 +88,9 @@ class WorkerJob:
             return await self.run_attempt(control)
         store, exchange = self._store.create_temporary_store(), self._exchange.copy_cache()
         store.lock = self._store.lock  # Tasks load concurrently, but each scan uses all threads.
-        job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem, {})
+        job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem)
         job._blocks = {block.block_id: block for block in request.blocks}
-        with job._preparation:  # It has no next pass.
+        with contextlib.closing(store), job._preparation:  # It has no next pass.
             return await job.run_attempt(control)
 
     async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
@@ -97,6 +102,7 @@ class WorkerJob:
             return TransferFailure(str(error), error.address, is_internal_error=is_internal)
         except StateMismatchError as error:
             # The next attempt reads the rows and the duals from storage.
+            self._store.open_blocks.close_blocks(self._store.blocks)
             await self._store.release_blocks(lambda _: True)
             return TransferFailure(str(error), None, is_internal_error=True)
         except UnavailableError as error:

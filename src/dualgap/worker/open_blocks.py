@@ -1,5 +1,7 @@
 """The verified blocks that a worker's kernels can read: resident, streamed or on the heap."""
 
+import asyncio
+import contextlib
 import itertools
 import math
 import weakref
@@ -9,7 +11,6 @@ from dualgap.operations.block_groups import split_blocks
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.runtime.concurrency import map_concurrently, run_blocking
 from dualgap.scheduling.stripes import GOLDEN_RATIO
-from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import PackedBlock
 from dualgap.solver.local.windows import MAPPED_WINDOW_COUNT, WINDOW_SOURCE_COUNT
 from dualgap.storage.block_cache import MAX_FILE_SIZE, BlockCache
@@ -21,7 +22,6 @@ from dualgap.storage.stored_blocks import (
     verify_afterwards,
 )
 from dualgap.training.manifest import Block
-from dualgap.training.memory import compute_resident_bytes
 
 READ_TIMEOUT = 60.0
 READ_BATCH_BYTES = MAX_FILE_SIZE
@@ -29,7 +29,8 @@ CONCURRENT_BATCHES_PER_THREAD, MIN_CONCURRENT_BATCH_COUNT = 2, 3
 # Blocks that the cache does not hold go to temporary files, beyond this fraction of the memory
 # that is left for rows.
 MAX_HEAP_FRACTION = 0.5
-MAX_COPIED_FRACTION = 0.75
+# A load waits this long for another one that has some of its blocks, and then reads them itself.
+MAX_LOAD_WAIT_SECONDS = 1.0
 
 
 def count_stored_bytes(blocks: Iterable[Block]) -> int:
@@ -37,16 +38,23 @@ def count_stored_bytes(blocks: Iterable[Block]) -> int:
 
 
 class OpenBlocks:
-    """blocks and packed_blocks have the same keys. A block is unmapped with its last reference."""
+    """All jobs share them. A block is unmapped with its last reference.
 
-    def __init__(self, cache: BlockCache, threads: Threads, memory_byte_count: int | None) -> None:
+    blocks and packed_blocks have the same keys. get_resident_bytes returns the memory for them.
+    """
+
+    def __init__(
+        self, cache: BlockCache, thread_count: int, get_resident_bytes: Callable[[], float]
+    ) -> None:
         self.blocks: dict[int, Block] = {}
         self.packed_blocks: dict[int, PackedBlock] = {}
-        self.memory_byte_count = memory_byte_count or math.inf
-        self.heap_byte_count = 0
-        self._cache, self._threads = cache, threads
+        self.byte_count = self.heap_byte_count = 0
+        self._cache, self._thread_count = cache, thread_count
+        self._get_resident_bytes = get_resident_bytes
+        # The blocks of each running load, and an event for its end.
+        self._loads: dict[asyncio.Event, dict[int, Block]] = {}
         self.heap_sizes: dict[int, int] = {}
-        self._max_heap_size, self._has_spare_memory = math.inf, True
+        self._max_heap_size = math.inf
         # Each file has a position in [0, 1), and is streamed from _resident_fraction on. The
         # positions are spread evenly over any run of files.
         self._positions = weakref.WeakKeyDictionary[FileMap, float]()
@@ -56,32 +64,42 @@ class OpenBlocks:
         self._sample_size = 0
 
     async def open_blocks(
-        self,
-        blocks: Sequence[Block],
-        feature_count: int,
-        require_memory: Callable[[], None] = lambda: None,
+        self, blocks: Sequence[Block], require_memory: Callable[[], None] = lambda: None
     ) -> int:
         """Return the stored size of those that were not open. require_memory follows each batch."""
 
         async def open_batch(batch: list[Block]) -> None:
-            await self._open_batch(batch, batch is batches[0])
+            if unopened := [block for block in batch if block.key not in self.blocks]:
+                await self._open_batch(unopened, batch is batches[0])
             require_memory()
 
-        missing = list({item.key: item for item in blocks if item.key not in self.blocks}.values())
-        if batches := split_blocks(missing, READ_BATCH_BYTES):
-            self.limit_resident_blocks(missing, feature_count)
-            await open_batch(batches[0])
+        keys = {block.key for block in blocks}
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_LOAD_WAIT_SECONDS):
+                for end in [end for end, load in self._loads.items() if not keys.isdisjoint(load)]:
+                    await end.wait()
+        missing = {block.key: block for block in blocks if block.key not in self.blocks}
+        if batches := split_blocks(list(missing.values()), READ_BATCH_BYTES):
             count = max(
-                MIN_CONCURRENT_BATCH_COUNT, CONCURRENT_BATCHES_PER_THREAD * self._threads.count
+                MIN_CONCURRENT_BATCH_COUNT, CONCURRENT_BATCHES_PER_THREAD * self._thread_count
             )
-            await map_concurrently(open_batch, batches[1:], count)
-            self.limit_resident_blocks((), feature_count)  # The heap may have grown.
-        return count_stored_bytes(missing)
+            self._loads[end := asyncio.Event()] = missing
+            try:
+                self.limit_resident_blocks(count_stored_bytes(missing.values()))
+                await open_batch(batches[0])
+                await map_concurrently(open_batch, batches[1:], count)
+            finally:
+                del self._loads[end]
+                end.set()
+            self.limit_resident_blocks()  # The heap may have grown.
+        return count_stored_bytes(missing.values())
 
     def close_blocks(self, keys: Iterable[int]) -> None:
         for key in keys:
-            del self.blocks[key], self.packed_blocks[key]
-            self.heap_byte_count -= self.heap_sizes.pop(key, 0)
+            if block := self.blocks.pop(key, None):
+                del self.packed_blocks[key]
+                self.byte_count -= block.reference.location.length
+                self.heap_byte_count -= self.heap_sizes.pop(key, 0)
         if not self.blocks:
             self._local_dictionary, self._sample_size = None, 0
 
@@ -89,18 +107,10 @@ class OpenBlocks:
     def is_streaming(self) -> bool:
         return self._resident_fraction < 1
 
-    def has_spare_memory(self) -> bool:
-        """Return whether the solver may copy all blocks to the heap."""
-        return self._has_spare_memory
-
-    def limit_resident_blocks(self, added_blocks: Sequence[Block], feature_count: int) -> None:
+    def limit_resident_blocks(self, added_byte_count: int = 0) -> None:
         """Stream the blocks for which the duals and the features leave no memory."""
-        blocks = [*self.blocks.values(), *added_blocks]
-        row_count = sum(item.reference.row_count for item in blocks)
-        size = count_stored_bytes(blocks)
-        limit = compute_resident_bytes(self.memory_byte_count, row_count, feature_count)
+        size, limit = self.byte_count + added_byte_count, self._get_resident_bytes()
         fraction, self._max_heap_size = 1.0, MAX_HEAP_FRACTION * limit
-        self._has_spare_memory = size + self.heap_byte_count <= MAX_COPIED_FRACTION * limit
         if size > max(limit, self.heap_byte_count):
             limit -= MAPPED_WINDOW_COUNT * WINDOW_SOURCE_COUNT * MAX_FILE_SIZE
             limit -= self.heap_byte_count
@@ -129,10 +139,13 @@ class OpenBlocks:
         async with verify_afterwards(locations, stored):
             packed, sizes = await self._pack_blocks(keys, stored, is_first)
         self._set_sources(packed.values())
-        self.blocks.update(zip(keys, blocks, strict=True))
-        self.packed_blocks |= packed
-        self.heap_sizes |= sizes
-        self.heap_byte_count += sum(sizes.values())
+        for block in blocks:
+            if (key := block.key) not in self.blocks:  # Another load may have opened it meanwhile.
+                self.blocks[key], self.packed_blocks[key] = block, packed[key]
+                self.byte_count += block.reference.location.length
+                if key in sizes:
+                    self.heap_sizes[key] = sizes[key]
+                    self.heap_byte_count += sizes[key]
 
     async def _pack_blocks(
         self, keys: list[int], stored: list[StoredBlock], is_first: bool

@@ -37,11 +37,10 @@ from dualgap.runtime.concurrency import (
 )
 from dualgap.solver.certificate.audit import RowAudit, ShardAudit
 from dualgap.solver.kernels.threads import Threads
-from dualgap.storage.block_cache import BlockCache
 from dualgap.training.memory import MAX_MEMORY_FRACTION
 from dualgap.transport.calls import Access, Network
 from dualgap.worker.import_directory import ImportDirectory
-from dualgap.worker.row_store import RowStore
+from dualgap.worker.shared_rows import SharedRows
 
 # An operation is cancelled, and its result dropped, when no request has named it for this long.
 EXPIRY_SECONDS = 30.0
@@ -53,14 +52,14 @@ _Handler = Callable[[Any], Coroutine[Any, Any, Any]]
 
 
 def add_operation_handlers(
-    context: NodeContext, link: LeaderLink, block_cache: BlockCache, store: RowStore
-) -> None:
+    context: NodeContext, link: LeaderLink, shared: SharedRows
+) -> "PolledOperations":
     async def poll_operation(handler: _Handler, request: Any) -> Any:
         return await operations.poll_operation(
             lambda request: link.run_with_current_servers(partial(handler, request)), request
         )
 
-    blobs, operations = link.blobs, _PolledOperations()
+    blobs, block_cache, operations = link.blobs, shared.cache, PolledOperations()
     files = ImportDirectory(context, blobs)
     models = ModelCache(blobs, context.memory_byte_count, 1 - MAX_MEMORY_FRACTION)
     audits = AuditTasks(blobs, block_cache, models, context.thread_count)
@@ -80,7 +79,7 @@ def add_operation_handlers(
         context.router.add_handler(request_type, partial(poll_operation, handler), Access.OPERATOR)
 
     async def audit_split(request: AuditSplit) -> tuple[RowAudit, list[bytes]]:
-        async with store.suspend_copies():  # The audit's sums need about as much memory.
+        async with shared.suspend_copies():  # The audit's sums need about as much memory.
             return await audits.audit_split(request)
 
     async def poll_split(request: AuditSplit) -> SplitResult | None:
@@ -92,6 +91,7 @@ def add_operation_handlers(
         )
 
     context.router.add_handler(AuditSplit, poll_split, Access.OPERATOR)
+    return operations
 
 
 @dataclass
@@ -102,9 +102,12 @@ class _Operation:
     restart_count: int = 0
 
 
-class _PolledOperations:
+class PolledOperations:
     def __init__(self) -> None:
         self._operations = defaultdict[str, _Operation](_Operation)
+
+    def is_running(self) -> bool:
+        return any(item.task and not item.task.done() for item in self._operations.values())
 
     async def poll_operation(self, handler: _Handler, request: Any) -> Any:
         """Start the operation unless it is known. Return its result, or None while it runs."""

@@ -1,22 +1,20 @@
-"""A worker's rows and duals, by Block.key. All of it is a cache of stored state."""
+"""One job's rows and duals on a worker, by Block.key. All of it is a cache of stored state."""
 
 import asyncio
-import contextlib
-import dataclasses
 import logging
 import traceback
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
-from functools import partial
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import accumulate, pairwise
 from typing import Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 
 from dualgap.checkpoints.duals import DualArray, read_duals
-from dualgap.errors import MemoryFullError
+from dualgap.errors import MemoryFullError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads
+from dualgap.solver.local.block_table import PackedBlock
 from dualgap.solver.local.compact_duals import (
     AnyDuals,
     DualRange,
@@ -27,19 +25,16 @@ from dualgap.solver.local.compact_duals import (
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import Block, DualGroup, select_block
-from dualgap.training.memory import estimate_dual_bytes, require_memory
+from dualgap.training.memory import WORKER_BYTES_PER_COLUMN, estimate_dual_bytes, require_memory
 from dualgap.worker.free_memory import trim_heap
-from dualgap.worker.open_blocks import READ_TIMEOUT, OpenBlocks, count_stored_bytes
+from dualgap.worker.open_blocks import READ_TIMEOUT, count_stored_bytes
+from dualgap.worker.shared_rows import SharedRows
 
 logger = logging.getLogger(__name__)
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
-
-# Rows that no job needs yet stay open while all rows fill at most this fraction of the memory.
-MAX_PRELOADED_MEMORY_FRACTION = 0.5
 
 
 class Selection:
@@ -57,33 +52,56 @@ class Selection:
 
 
 class RowStore:
-    """blocks are those that jobs have loaded. The solver gets them at its next call.
+    """blocks are those that the job has loaded. The solver gets them at its next call.
 
     So a load never waits for a step, and the rows of an import do not enlarge a job's numbering.
+    A later job on mostly the same rows takes over the store. row_count and byte_count include
+    loading_blocks. has_stopped tells whether the store may be evicted, which calls on_close.
     """
 
-    def __init__(self, context: NodeContext, blobs: BlobClient, block_cache: BlockCache) -> None:
+    def __init__(self, context: NodeContext, blobs: BlobClient, shared: SharedRows) -> None:
         self.threads = Threads(context.thread_count)
         self.lock = asyncio.Lock()
         self.blocks: dict[int, Block] = {}
-        self.open_blocks = OpenBlocks(block_cache, self.threads, context.memory_byte_count)
+        self.loading_blocks: dict[int, Block] = {}
+        self.row_count = self.byte_count = self.feature_count = 0
+        self.open_blocks = shared.open_blocks
+        self.has_stopped: Callable[[], bool] = lambda: False
+        self.on_close: Callable[[], None] = lambda: None
+        self._packed_blocks: dict[int, PackedBlock] = {}
         self._solver: WorkerSolver | None = None
-        self._context = context
-        self._blobs = blobs
-        self._block_cache = block_cache
+        self._context, self._blobs, self._shared = context, blobs, shared
         self._load_lock = asyncio.Lock()
-        self._suspension_count = 0
         self._duals: dict[Digest | None, list[DualArray]] = {}
+        shared.stores.append(self)
 
     def create_temporary_store(self) -> "RowStore":
         """Return an empty store with the same threads, and the remaining memory."""
-        context = self._context
-        if available := context.memory_byte_count:
-            remaining = max(1, available - self._estimate_bytes(self.blocks))
-            context = dataclasses.replace(context, memory_byte_count=remaining)
-        store = RowStore(context, self._blobs, self._block_cache)
+        shared = self._shared
+        remaining = max(1, shared.memory_byte_count - self._estimate_required_bytes())
+        rows = SharedRows(shared.cache, shared.thread_count, remaining)
+        store = RowStore(self._context, self._blobs, rows)
         store.threads = self.threads
         return store
+
+    def close(self) -> None:
+        """Release everything. A running call keeps its solver until it returns."""
+        if self in self._shared.stores:
+            self._shared.stores.remove(self)
+            keys, self._solver, self._duals = list(self.blocks), None, {}
+            self._set_blocks({})
+            self._shared.close_unused_blocks(keys)
+            self.on_close()
+
+    def discard_rows(self) -> None:
+        """Have the next load of any job verify them again. No call may be running."""
+        self.open_blocks.close_blocks(self.blocks)
+        self._solver, self.feature_count = None, 0
+        self._set_blocks({})
+
+    def estimate_bytes(self) -> int:
+        state_bytes = WORKER_BYTES_PER_COLUMN * self.feature_count
+        return state_bytes + estimate_dual_bytes(self.row_count) + self.byte_count
 
     def has_blocks(self, selected: Selection) -> bool:
         """blocks is only ever replaced, so an earlier result holds until then."""
@@ -105,10 +123,10 @@ class RowStore:
         Unless function returns, the solver and its rows are discarded, so that the next load
         verifies them again. A cancellation does not interrupt function, but it hides an exception.
         """
-        self._solver = self._solver or WorkerSolver(self.threads, self._can_copy_rows)
+        self._solver = self._solver or WorkerSolver(self.threads, self._shared.can_copy_rows)
         if len(self._solver.blocks) < len(self.blocks):
             keys = (key for key in self.blocks if key not in self._solver.blocks)
-            self._solver.add_blocks({key: self.open_blocks.packed_blocks[key] for key in keys})
+            self._solver.add_blocks({key: self._packed_blocks[key] for key in keys})
         # An exception outlives this call, so none of its frames may keep the solver in memory.
         solvers, has_returned = [self._solver], False
 
@@ -124,48 +142,27 @@ class RowStore:
             has_returned = True
             return result
 
-        feature_count = self.count_features()
         try:
             result = await run_blocking(call_function)
         except BaseException as error:
             if not has_returned:
-                self.open_blocks.close_blocks(self.blocks)
-                self._solver, self.blocks = None, {}
+                self.discard_rows()
                 logger.warning("solver_state_discarded error=%r", error)
             raise
-        if self.count_features() != feature_count:
-            self.open_blocks.limit_resident_blocks((), self.count_features())
+        if (feature_count := self.count_features()) != self.feature_count:
+            self.feature_count = feature_count
+            self._shared.evict_stopped_jobs()
         return result
 
-    @contextlib.asynccontextmanager
-    async def suspend_copies(self) -> AsyncIterator[None]:
-        """Free the solver's ranked copies, and let it make none until the context ends."""
-        self._suspension_count += 1
-        try:
+    async def discard_copies(self) -> None:
+        async with self.lock:
             if self._solver:
-                async with self.lock:
-                    await self.run_solver(WorkerSolver.discard_copies)
-            yield
-        finally:
-            self._suspension_count -= 1
-
-    def _can_copy_rows(self) -> bool:
-        return self.open_blocks.has_spare_memory() and not self._suspension_count
+                await self.run_solver(WorkerSolver.discard_copies)
 
     async def release_blocks(self, is_released: Callable[[int], bool]) -> None:
         """Release the rows and duals of the selected keys. Their files stay in the cache."""
         async with self._load_lock:
             await self._release_blocks(is_released)
-
-    async def preload_rows(self, blocks: Sequence[Block]) -> int:
-        """Like load_rows, for an import. Rows that would crowd the memory only go to the disk."""
-        size = count_stored_bytes([*self.open_blocks.blocks.values(), *blocks])
-        if size > MAX_PRELOADED_MEMORY_FRACTION * self.open_blocks.memory_byte_count:
-            locations = {block.key: block.reference.location for block in blocks}
-            await self._block_cache.store_ranges(locations, READ_TIMEOUT)
-            return 0
-        async with self._load_lock:
-            return await self.open_blocks.open_blocks(blocks, self.count_features())
 
     async def load_rows(
         self, blocks: Sequence[Block], owned_blocks: Iterable[Block] | None = None
@@ -177,24 +174,39 @@ class RowStore:
         if all(block.key in self.blocks for block in blocks):
             return 0
         async with self._load_lock:
-            added = {block.key: block for block in blocks}
-            if self._estimate_bytes(self.blocks | added) > self.open_blocks.memory_byte_count:
-                kept = self.blocks.values() if owned_blocks is None else owned_blocks
-                needed = {block.key: block for block in kept} | added
-                await self._release_blocks(lambda key: key not in needed)
-                if self._estimate_bytes(needed) > self.open_blocks.memory_byte_count:
-                    # When these are opened again, they go to the disk if that has room.
-                    await self._release_blocks(self.open_blocks.heap_sizes.copy().__contains__)
-                    added = needed
-                self._require_memory(_count_rows(needed))
-            check_memory = partial(self._require_memory, _count_rows(self.blocks | added))
-            byte_count = await self.open_blocks.open_blocks(
-                list(added.values()), self.count_features(), check_memory
-            )
-            # A failed step may have closed some meanwhile.
-            opened = self.open_blocks.blocks
-            self.blocks = self.blocks | {key: added[key] for key in added if key in opened}
-            return byte_count
+            try:
+                return await self._load_rows({block.key: block for block in blocks}, owned_blocks)
+            finally:
+                self._set_loading_blocks({})
+
+    async def _load_rows(
+        self, added: dict[int, Block], owned_blocks: Iterable[Block] | None
+    ) -> int:
+        def lacks_memory() -> bool:
+            return self._estimate_required_bytes() > self._shared.memory_byte_count
+
+        if self not in self._shared.stores:
+            raise UnavailableError("the state of this job was evicted")
+        self._set_loading_blocks(added)
+        self._shared.evict_stopped_jobs()
+        if lacks_memory():
+            kept = self.blocks.values() if owned_blocks is None else owned_blocks
+            needed = {block.key: block for block in kept} | added
+            await self._release_blocks(lambda key: key not in needed)
+            if lacks_memory():
+                # When these are opened again, they go to the disk if that has room.
+                self._set_loading_blocks({})
+                await self._release_blocks(self.open_blocks.heap_sizes.copy().__contains__)
+                added = needed
+            self._set_loading_blocks(added)
+            self._require_memory()
+        byte_count = await self.open_blocks.open_blocks(list(added.values()), self._require_memory)
+        # A failed step may have closed some meanwhile.
+        opened = self.open_blocks.packed_blocks
+        added = {key: added[key] for key in added if key in opened and key not in self.blocks}
+        self._packed_blocks |= {key: opened[key] for key in added}
+        self.blocks = self.blocks | added
+        return byte_count
 
     async def load_duals(self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]) -> None:
         """Read the duals in the states that groups name, unless they are in memory."""
@@ -258,23 +270,39 @@ class RowStore:
         async with self.lock:
             for parts in self._duals.values():
                 parts[:] = [part for part in parts if not all(map(is_released, part.keys))]
-            keys = list(filter(is_released, self.open_blocks.blocks))
-            self.open_blocks.close_blocks(keys)
-            self.blocks = {key: block for key, block in self.blocks.items() if not is_released(key)}
+            keys = list(filter(is_released, self.blocks))
+            self._set_blocks(
+                {key: item for key, item in self.blocks.items() if not is_released(key)}
+            )
+            self._shared.close_unused_blocks(keys)
             if not self.blocks:
-                self._solver = None
+                self._solver, self.feature_count = None, 0
             elif self._solver and (keys := [key for key in keys if key in self._solver.blocks]):
                 await self.run_solver(WorkerSolver.remove_blocks, keys)
 
-    def _estimate_bytes(self, blocks: Mapping[int, Block]) -> int:
-        return estimate_dual_bytes(_count_rows(blocks)) + self.open_blocks.heap_byte_count
+    def _set_blocks(self, blocks: dict[int, Block]) -> None:
+        self.blocks, self._packed_blocks = blocks, {key: self._packed_blocks[key] for key in blocks}
+        self._set_loading_blocks(self.loading_blocks)
 
-    def _require_memory(self, row_count: int) -> None:
+    def _set_loading_blocks(self, loading_blocks: dict[int, Block]) -> None:
+        self.loading_blocks, blocks = loading_blocks, (self.blocks | loading_blocks).values()
+        self.row_count = sum(block.reference.row_count for block in blocks)
+        self.byte_count = count_stored_bytes(blocks)
+
+    def _estimate_required_bytes(self) -> int:
+        """Return the memory of the running jobs that streaming cannot reduce."""
+        stores = (store for store in self._shared.stores if not store.has_stopped())
+        row_count = sum(store.row_count for store in stores)
+        return estimate_dual_bytes(row_count) + self.open_blocks.heap_byte_count
+
+    def _require_memory(self) -> None:
         subject = "the duals of the assigned rows, and those rows that its disk cannot hold,"
-        required = estimate_dual_bytes(row_count) + self.open_blocks.heap_byte_count
-        sizes = required, self.open_blocks.memory_byte_count
-        require_memory(*sizes, subject, f"worker {self._context.node_id} has", MemoryFullError)
-
-
-def _count_rows(blocks: Mapping[int, Block]) -> int:
-    return sum(block.reference.row_count for block in blocks.values())
+        shared, owner = self._shared, f"worker {self._context.node_id} has"
+        if self._estimate_required_bytes() > shared.memory_byte_count:
+            for store in [
+                item for item in shared.stores if item is not self and item.has_stopped()
+            ]:
+                store.close()
+            shared.close_unused_blocks(self.open_blocks.blocks)
+        sizes = self._estimate_required_bytes(), shared.memory_byte_count
+        require_memory(*sizes, subject, owner, MemoryFullError)

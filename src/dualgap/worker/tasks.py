@@ -1,4 +1,4 @@
-"""A worker's tasks in the leader's newest attempt."""
+"""A worker's tasks in the newest attempt of one job."""
 
 import asyncio
 import math
@@ -31,11 +31,14 @@ class _RunningTask(NamedTuple):
 
 
 class WorkerTasks:
-    """Runs each task at most once, so that all its staged slices belong to one update."""
+    """Runs each task at most once, so that all its staged slices belong to one update.
 
-    def __init__(self, context: NodeContext) -> None:
-        self._context = context
-        self._attempt_id: AttemptId = (0, 0)
+    It refuses the attempts up to closed_id, which an evicted state of the job may have run.
+    """
+
+    def __init__(self, context: NodeContext, closed_id: AttemptId = (0, 0)) -> None:
+        self.attempt_id = closed_id
+        self._context, self._closed_id = context, closed_id
         self._tasks: dict[str, _RunningTask] = {}
         self._cancelled_ids: set[str] = set()
 
@@ -44,10 +47,10 @@ class WorkerTasks:
         request: RunAttempt,
         compute_reply: Callable[[AttemptControl], Coroutine[None, None, Reply]],
     ) -> Reply:
-        if request.attempt_id > self._attempt_id:
+        if request.attempt_id > self.attempt_id:
             self.cancel_tasks()
-            self._attempt_id, self._cancelled_ids = request.attempt_id, set()
-        if request.attempt_id == self._attempt_id and request.task_id not in self._cancelled_ids:
+            self.attempt_id, self._cancelled_ids = request.attempt_id, set()
+        if self.has_attempt(request.attempt_id) and request.task_id not in self._cancelled_ids:
             if request.task_id not in self._tasks:
                 control = AttemptControl(request, self._context.get_monotonic_time)
                 reply = start_shared_task(compute_reply(control))
@@ -57,13 +60,16 @@ class WorkerTasks:
                 return reply.result()
         raise UnavailableError(f"attempt {request.attempt_id} was cancelled or superseded")
 
+    def has_attempt(self, attempt_id: AttemptId) -> bool:
+        return self._closed_id < attempt_id == self.attempt_id
+
     def cancel_tasks(self) -> None:
         """Also release their updates. Their ids remain in use until the next attempt."""
         for task_id in list(self._tasks):
             self._discard_task(task_id)
 
     async def cancel_task(self, request: CancelTask) -> None:
-        if request.attempt_id == self._attempt_id:
+        if request.attempt_id == self.attempt_id:
             self._discard_task(request.task_id)
 
     async def revise_attempt(self, request: ReviseAttempt) -> None:
@@ -72,7 +78,7 @@ class WorkerTasks:
             task.control.revise_attempt(request if task_id == self._context.node_id else unlimited)
 
     async def resend_update(self, request: ResendUpdate) -> None:
-        task = self._tasks.get(request.task_id) if request.attempt_id == self._attempt_id else None
+        task = self._tasks.get(request.task_id) if request.attempt_id == self.attempt_id else None
         if task is None or (updates := task.control.updates) is None:
             raise UnavailableError(f"the update of attempt {request.attempt_id} was discarded")
         index, network = request.shard_index, self._context.network

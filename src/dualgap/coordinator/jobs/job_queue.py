@@ -85,6 +85,8 @@ class JobQueue:
             task.cancel()
             await asyncio.wait([task])
             self.runner = None
+            if not ((current := find_job(writer.root, job_id)) and current.is_active):
+                self._term.running_plans.pop(job_id, None)
 
     async def _run_job(self, job: Job) -> None:
         try:
@@ -98,6 +100,7 @@ class JobQueue:
             if job.is_validating:
                 return await validate_candidate(self._term, job)
             self.runner = await create_job_runner(self._term, job)
+            self._term.running_plans[job_id] = self.runner.workers.manifest.plan
             await self.runner.run_job()
         except DualgapError as error:
             if self._term.is_error_transient(error):

@@ -366,7 +366,7 @@ class WorkerPool:
             self.table.get_encoded_blocks(block_ids),
             self.group_index.select_groups(unowned_ids),
             owned_ids,
-            tuple(feedback.plan for feedback in self._term.job_feedback.values()),
+            self._term.list_running_jobs().plans,
             prepares_pass=worker_id in self._joining_ids,
         )
 

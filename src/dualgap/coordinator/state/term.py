@@ -19,7 +19,12 @@ from dualgap.errors import (
     MissingBlobError,
     UnavailableError,
 )
-from dualgap.membership.heartbeats import MIN_HEARTBEAT_SECONDS, GetIdentity, NodeIdentity
+from dualgap.membership.heartbeats import (
+    MIN_HEARTBEAT_SECONDS,
+    GetIdentity,
+    NodeIdentity,
+    RunningJobs,
+)
 from dualgap.membership.liveness import Member, Membership
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
@@ -118,12 +123,17 @@ class Term:
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
         self.job_feedback: dict[str, JobFeedback] = {}
+        self.running_plans: dict[str, Digest] = {}  # By job id.
         self._id_counter = 0
 
     def create_id(self) -> tuple[int, int]:
         """Return an id that is larger than every id of this and of earlier leaders."""
         self._id_counter += 1
         return self.writer.root.epoch, self._id_counter
+
+    def list_running_jobs(self) -> RunningJobs:
+        last_id = self.writer.root.epoch, self._id_counter
+        return RunningJobs(last_id, tuple(self.running_plans.values()))
 
     def open_feedback(self, job_id: str, initial: JobFeedback) -> JobFeedback:
         """Return the feedback that the job had in this term with the same plan, or else initial."""

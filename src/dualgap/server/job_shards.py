@@ -1,0 +1,115 @@
+"""A server's shards of all jobs. Each job has its own hosts, so none fences another."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
+from dualgap.errors import MemoryFullError, UnavailableError
+from dualgap.membership.heartbeats import AttemptId
+from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import IDLE_SECONDS, LeaderLink
+from dualgap.runtime.concurrency import get_loop_time
+from dualgap.runtime.tasks import TaskCache
+from dualgap.server.shard_host import ShardHost, StoredState
+from dualgap.storage.digests import Digest
+from dualgap.training.manifest import Plan
+from dualgap.training.memory import estimate_shard_bytes, require_memory, select_evicted_jobs
+from dualgap.training.messages import ShardReference
+
+
+@dataclass(eq=False)
+class _Job:
+    """last_states are those of released hosts, which a warm start may continue."""
+
+    last_request_id: AttemptId = (0, 0)
+    use_time: float = 0.0
+    shard_bytes: float = 0.0
+    plans: TaskCache[Digest, Plan] = field(default_factory=lambda: TaskCache(1))
+    hosts: dict[int, ShardHost] = field(default_factory=dict)
+    last_states: dict[int, StoredState | None] = field(default_factory=dict)
+
+    def estimate_bytes(self) -> float:
+        return self.shard_bytes * (len(self.hosts) + len(self.last_states))
+
+    def release_hosts(self) -> None:
+        self.last_states |= {index: host.last_state for index, host in self.hosts.items()}
+        self.hosts, self.plans = {}, TaskCache(1)
+
+
+class JobShards:
+    """A stopped job's last states stay while there is room."""
+
+    def __init__(self, context: NodeContext, link: LeaderLink) -> None:
+        self._context, self._link = context, link
+        self._jobs: dict[Digest, _Job] = {}
+
+    async def release_idle_hosts(self) -> None:
+        while True:
+            await asyncio.sleep(IDLE_SECONDS)
+            for job in self._list_stopped_jobs().values():
+                if get_loop_time() > job.use_time + IDLE_SECONDS:
+                    job.release_hosts()
+
+    async def get_host(self, attempt_id: AttemptId, shard: ShardReference) -> ShardHost:
+        job, blobs = self._open_job(attempt_id, shard.plan), self._link.blobs
+        if shard.shard_index not in job.hosts:
+            plan = await job.plans.get_result(
+                shard.plan, lambda: blobs.get_record(shard.plan, Plan, RECORD_TIMEOUT)
+            )
+            job.shard_bytes = estimate_shard_bytes(plan.problem)
+            try:
+                job = self._add_host(attempt_id, shard, plan)
+            except MemoryFullError:  # The next heartbeat may show that a job has stopped.
+                await self._link.wait_for_heartbeat()
+                job = self._add_host(attempt_id, shard, plan)
+        host = job.hosts[shard.shard_index]
+        host.last_request_id = max(host.last_request_id, attempt_id)
+        return host
+
+    def _open_job(self, attempt_id: AttemptId, plan: Digest) -> _Job:
+        job = self._jobs.get(plan)
+        if not (job and job.hosts) and self._link.running_jobs.has_stopped(plan, attempt_id):
+            raise UnavailableError(f"attempt {attempt_id} belongs to a job that has stopped")
+        job = self._jobs[plan] = job or _Job()
+        job.last_request_id, job.use_time = max(job.last_request_id, attempt_id), get_loop_time()
+        return job
+
+    def _add_host(self, attempt_id: AttemptId, shard: ShardReference, plan: Plan) -> _Job:
+        job, index = self._open_job(attempt_id, shard.plan), shard.shard_index
+        if index not in job.hosts:
+            last_state = job.last_states.pop(index, None) or self._take_last_state(shard)
+            self._reserve_memory(job, attempt_id)
+            job.hosts[index] = ShardHost(self._context, self._link.blobs, plan, index, last_state)
+        return job
+
+    def _take_last_state(self, shard: ShardReference) -> StoredState | None:
+        """A job starts only from the parts of a plan that has ended, so its host is not needed."""
+        index = shard.shard_index
+        for job in self._jobs.values() if shard.is_initial and shard.parts else ():
+            host = job.hosts.get(index)
+            state = host.last_state if host else job.last_states.get(index)
+            if state is not None and state[0] == shard.parts:
+                job.hosts.pop(index, None)
+                job.last_states.pop(index, None)
+                return state
+        return None
+
+    def _list_stopped_jobs(self) -> dict[Digest, _Job]:
+        has_stopped, jobs = self._link.running_jobs.has_stopped, self._jobs.items()
+        return {plan: job for plan, job in jobs if has_stopped(plan, job.last_request_id)}
+
+    def _reserve_memory(self, job: _Job, attempt_id: AttemptId) -> None:
+        """Make room for a host of job: evict stopped jobs, then a host that has moved, or raise."""
+        available, stopped = self._context.memory_byte_count, self._list_stopped_jobs()
+        sizes = {plan: item.estimate_bytes() for plan, item in stopped.items() if item is not job}
+        running = [item for plan, item in self._jobs.items() if plan not in sizes]
+        required = job.shard_bytes + sum(item.estimate_bytes() for item in running)
+        for plan in select_evicted_jobs(sizes, required, available):
+            del self._jobs[plan]
+        if job.hosts and available and required > available:
+            index = min(job.hosts, key=lambda index: job.hosts[index].last_request_id)
+            if job.hosts[index].last_request_id < attempt_id:
+                del job.hosts[index]
+                required -= job.shard_bytes
+        owner = f"server {self._context.node_id} has"
+        require_memory(required, available, "the assigned shards", owner, MemoryFullError)

@@ -1,0 +1,110 @@
+"""A worker's jobs. Each has its own solver, duals and fencing, over the shared rows."""
+
+import asyncio
+from dataclasses import dataclass
+
+from dualgap.errors import UnavailableError
+from dualgap.membership.heartbeats import AttemptId, RunningJobs
+from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import IDLE_SECONDS, LeaderLink
+from dualgap.runtime.concurrency import get_loop_time
+from dualgap.storage.digests import Digest
+from dualgap.training.messages import LoadBlocks
+from dualgap.worker.job import WorkerJob
+from dualgap.worker.row_store import RowStore
+from dualgap.worker.shard_exchange import ShardExchange
+from dualgap.worker.shared_rows import SharedRows
+from dualgap.worker.tasks import WorkerTasks
+
+
+@dataclass(eq=False)
+class JobState:
+    """A later job on mostly the same rows takes over store and exchange."""
+
+    store: RowStore
+    exchange: ShardExchange
+    job: WorkerJob
+    tasks: WorkerTasks
+    last_load_id: AttemptId
+    use_time: float
+    opened: asyncio.Event
+
+
+class JobTable:
+    """The state of a stopped job stays until SharedRows evicts it, or until it expires."""
+
+    def __init__(self, context: NodeContext, link: LeaderLink, shared: SharedRows) -> None:
+        self.states: dict[Digest, JobState] = {}
+        self._context, self._link, self._shared = context, link, shared
+        self._closed_id: AttemptId = (0, 0)  # The newest attempt of any removed state.
+
+    async def open_job(self, request: LoadBlocks) -> WorkerJob:
+        self._link.record_running_jobs(RunningJobs(request.attempt_id, request.running_plans))
+        if self._link.running_jobs.has_stopped(request.plan, request.attempt_id):
+            raise UnavailableError(f"load {request.attempt_id} belongs to a job that has stopped")
+        if (state := self.states.get(request.plan)) is None:
+            # A job's first load lists all its blocks that are in memory, so the others can go.
+            keys = {block.key for block in request.blocks}
+            state = self._create_state(request, keys)
+            try:
+                await state.store.release_blocks(lambda key: key not in keys)
+            finally:
+                state.opened.set()
+        state.last_load_id = max(state.last_load_id, request.attempt_id)
+        state.use_time = get_loop_time()
+        await state.opened.wait()
+        return state.job
+
+    def find_tasks(self, attempt_id: AttemptId) -> WorkerTasks:
+        """Without a job at that attempt, return an instance that has no tasks."""
+        tasks = (state.tasks for state in self.states.values())
+        matches = (item for item in tasks if item.has_attempt(attempt_id))
+        return next(matches, None) or WorkerTasks(self._context)
+
+    def release_stopped_jobs(self, retention_seconds: float) -> None:
+        """Release their updates, and everything of those unused for retention_seconds."""
+        for state in [state for state in self.states.values() if state.store.has_stopped()]:
+            if (seconds := get_loop_time() - state.use_time) > IDLE_SECONDS:
+                state.tasks.cancel_tasks()
+                state.job.release_results()
+                if seconds >= retention_seconds:
+                    state.store.close()
+
+    def _create_state(self, request: LoadBlocks, keys: set[int]) -> JobState:
+        context, link, plan = self._context, self._link, request.plan
+        if previous := self._find_predecessor(keys):
+            self._remove_state(previous.job.plan)
+            store, exchange = previous.store, previous.exchange
+            self._shared.stores.remove(store)
+            self._shared.stores.append(store)
+        else:
+            store, exchange = RowStore(context, link.blobs, self._shared), ShardExchange(context)
+        job = WorkerJob(context, link.blobs, store, exchange, plan, request.problem)
+        tasks = WorkerTasks(context, self._closed_id)
+        state = self.states[plan] = JobState(
+            store, exchange, job, tasks, request.attempt_id, get_loop_time(), asyncio.Event()
+        )
+        store.has_stopped = lambda: link.running_jobs.has_stopped(plan, self._get_last_id(plan))
+        store.on_close = lambda: self._remove_state(plan)
+        return state
+
+    def _get_last_id(self, plan: Digest) -> AttemptId:
+        state = self.states.get(plan)
+        return state.last_load_id if state else (0, 0)
+
+    def _find_predecessor(self, keys: set[int]) -> JobState | None:
+        """Return the stopped job with the most of keys, if those are half of its blocks."""
+        best, max_count = None, 1
+        for state in self.states.values():
+            blocks = state.store.blocks
+            if state.store.has_stopped() and len(blocks) <= 2 * len(keys):
+                count = len(blocks.keys() & keys)
+                if count >= max_count and 2 * count >= len(blocks):
+                    best, max_count = state, count
+        return best
+
+    def _remove_state(self, plan: Digest) -> None:
+        state = self.states.pop(plan)
+        state.tasks.cancel_tasks()
+        state.job.release_results()
+        self._closed_id = max(self._closed_id, state.tasks.attempt_id)
