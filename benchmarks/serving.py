@@ -24,7 +24,7 @@ from benchmarks.measurements import print_result
 from dualgap import Client, LocalCluster
 from dualgap.model.linear_model import Model
 from dualgap.model.model_file import save_model
-from dualgap.model.sparse_weights import WeightBuilder
+from dualgap.model.sparse_weights import convert_batches
 from dualgap.synthetic.log_schema import IMPORT_OPTIONS
 
 COMMAND = sys.executable, "-m", "dualgap"
@@ -43,11 +43,11 @@ def run_command(*arguments: object) -> None:
 
 def fill_model(model: Model, stride: int) -> Model:
     """Give every stride-th feature a random weight, as a long training window would."""
-    builder, random = WeightBuilder(model.feature_count), np.random.default_rng(0)
+    random = np.random.default_rng(0)
     features = np.arange(0, model.feature_count, stride)
-    for part in np.array_split(features, 64):
-        builder.add_part(builder.encode_part(part, random.integers(1, 512, len(part)) / 2**14))
-    return Model(builder.create_weights(), model.intercept, model.metadata)
+    parts = np.array_split(features, 64)
+    batches = ((part, random.integers(1, 512, len(part)) / 2**14) for part in parts)
+    return Model(convert_batches(model.feature_count, batches), model.intercept, model.metadata)
 
 
 def send_requests(address: str, bodies: list[bytes], seconds: float) -> tuple[list, list]:

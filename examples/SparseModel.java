@@ -19,7 +19,7 @@ public final class SparseModel {
 
     final Metadata metadata;
     final FeatureHasher hasher;
-    final int featureCount, segmentCount, stripeBits;
+    final int featureCount;
     final double intercept;
     /** A rank is the number of bits in the previous bitmaps of the level. */
     final int[][] bitmaps = new int[LEVEL_COUNT][], ranks = new int[LEVEL_COUNT][];
@@ -30,11 +30,9 @@ public final class SparseModel {
     public SparseModel(InputStream source) throws IOException {
         var stream = new CheckedInputStream(new BufferedInputStream(source), new CRC32());
         if (!Arrays.equals(readBytes(stream, 8).array(), "DGSPARSE".getBytes(UTF_8))) throw new IOException("the file does not start with DGSPARSE");
-        ByteBuffer header = readBytes(stream, 28);
+        ByteBuffer header = readBytes(stream, 20);
         if (header.getInt() > 4) throw new IOException("format_version is above 4");
         featureCount = header.getInt();
-        segmentCount = header.getInt();
-        stripeBits = header.getInt();
         metadata = GSON.fromJson(new String(readBytes(stream, header.getInt()).array(), UTF_8), Metadata.class);
         intercept = header.getDouble();
         int count = 1;
@@ -86,12 +84,9 @@ public final class SparseModel {
 
     public double getWeight(long feature) {
         if (feature >= featureCount) return 0;
-        long length = 1024 * (long) Math.ceil(featureCount / (1024.0 * segmentCount));
-        long stripe = feature >> stripeBits, offset = feature - (stripe << stripeBits);
-        long key = stripe % segmentCount * length + (stripe / segmentCount << stripeBits) + offset;
         int index = 0;
         for (int level = 0; level < LEVEL_COUNT; level++) {
-            int bitmap = bitmaps[level][index], bit = 1 << (key >> 5 * (LEVEL_COUNT - 1 - level) & 31);
+            int bitmap = bitmaps[level][index], bit = 1 << (feature >> 5 * (LEVEL_COUNT - 1 - level) & 31);
             if ((bitmap & bit) == 0) return 0;
             index = ranks[level][index] + Integer.bitCount(bitmap & bit - 1);
         }

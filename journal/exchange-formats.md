@@ -198,7 +198,7 @@ The published manifest is `M1` with `e` in its step's `intercept_change`, and th
 `audit` already recomputes both manifests. If `next_manifest` is set, it requires that `primal` is at least the recomputed value, that `dual` is at most the recomputed value, and that `gap` is their difference.
 Other versions still require equal values.
 
-**Changes for readers.** `WeightChanges(base: Digest, parts: tuple[Digest, ...], checksums: tuple[Digest, ...])` is a blob with the tag `weights`. `base` is the `WeightIndex` of the model's previous certified
+**Changes for readers** were built otherwise, without a stored record: see [model-delivery.md](model-delivery.md). As first decided, `WeightChanges(base: Digest, parts: tuple[Digest, ...], checksums: tuple[Digest, ...])` is a blob with the tag `weights`. `base` is the `WeightIndex` of the model's previous certified
 version, which it does not retain. Each part has the format of a weights part, with `new - old` as its values. Each checksum covers the float64 nonzero weights of the new part.
 Servers write them during the pass. They are omitted if the shards differ, or if any `old + (new - old)` is inexact. A reader that lacks `base`, or finds a mismatch, reads the whole parts.
 

@@ -40,7 +40,9 @@ A shard has every n-th feature. Keys are therefore ordered by shard, and a load 
 whether parts are shards, ranges of an upload or the rotated shards of 0.1.0, so the loader tries the three orders and checks that the
 keys ascend. The stored weights are unchanged, and the readers of 0.3.0 load them.
 
-## Loading misses its target
+## Loading missed its target
+
+Segments and this loader have been replaced: see [model-delivery.md](model-delivery.md).
 
 A load should cost little more than the download. It costs 32 to 38 ns of CPU per weight on four cores: 4.9 to 5.5 s for 2^28 weights, and 21 s
 for 2^30 (one run), while loopback HTTP transfers 2^28 weights as `.sparse` in 0.3 s. zstd takes 5 ns per weight, and about 30 NumPy passes the rest.

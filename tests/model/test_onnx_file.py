@@ -15,7 +15,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.model import onnx_file
 from dualgap.model.linear_model import Model
 from dualgap.model.model_file import load_model, save_model
-from dualgap.model.sparse_weights import WeightBuilder
+from dualgap.model.sparse_weights import convert_batches
 from dualgap.schema.specification import FeatureSpecification
 from tests.formats.comparison import create_model, encode_model
 
@@ -46,9 +46,8 @@ def test_exported_version_predicts_as_the_reader(
 
 
 def test_size_depends_only_on_the_nonzero_weights():
-    builder = WeightBuilder(2**30)
-    builder.add_part(builder.encode_part(np.array([0, 2**30 - 1]), np.array([0.1, -3.0])))
-    model = Model(builder.create_weights(), 0.25, create_model([], "squared").metadata)
+    weights = convert_batches(2**30, [(np.array([0, 2**30 - 1]), np.array([0.1, -3.0]))])
+    model = Model(weights, 0.25, create_model([], "squared").metadata)
     content = encode_model(model, ".onnx")
     assert len(content) < onnx_file.MAX_GRAPH_SIZE
     indices = [[0, 0], [2**30 - 1, 7], [2**30, 2**40], [0, 0]]

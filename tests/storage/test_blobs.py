@@ -338,3 +338,15 @@ async def test_slow_network_does_not_prevent_relays():
         await client.relay_blob(b"%d" % index, 1, 60.0)
     assert cluster.call_counts["RelayPutBlob"] == 200
     assert cluster.call_counts["PutBlob"] < 1.2 * 3 * 200
+
+
+@use_virtual_time
+async def test_balanced_reads_load_all_servers_equally():
+    cluster = MemoryCluster(8, 3)
+    client, contents = cluster.create_client(), [create_content(1000, seed) for seed in range(64)]
+    digests = [await client.put_blob(content, 1, 5.0) for content in contents]
+    counts = Counter()
+    assert [await client.get_balanced_blob(digest, 5.0, counts) for digest in digests] == contents
+    assert cluster.call_counts["ReadExtents"] == counts.total() == 64
+    first_counts = Counter(rank_addresses(cluster, content)[0] for content in contents)
+    assert max(counts.values()) <= 9 < max(first_counts.values())

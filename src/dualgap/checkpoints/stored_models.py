@@ -3,40 +3,24 @@
 import asyncio
 import contextlib
 import math
-from bisect import bisect
-from collections import Counter, deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Mapping, Sequence
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator, Sequence
 from functools import partial
 
-import numpy as np
-
-from dualgap.errors import (
-    CollectedError,
-    FormatVersionError,
-    InvalidInputError,
-    MissingBlobError,
-    UnavailableError,
+from dualgap.checkpoints.weight_loader import (
+    DEFAULT_THREAD_COUNT,
+    READ_TIMEOUT,
+    BaseWeights,
+    WeightLoader,
 )
+from dualgap.errors import CollectedError, InvalidInputError, MissingBlobError, UnavailableError
 from dualgap.migrations.solver_state.versions import derive_weights
 from dualgap.model.linear_model import Certificate, Model, ModelMetadata
-from dualgap.model.shard_layout import ShardLayout
-from dualgap.model.sparse_weights import (
-    Integers,
-    KeyOrderError,
-    SparseWeights,
-    WeightBuilder,
-    WeightPart,
-)
-from dualgap.model.weight_codes import Floats
+from dualgap.model.sparse_weights import SparseWeights
 from dualgap.protocol.records import Version
-from dualgap.runtime.concurrency import run_blocking
-from dualgap.runtime.tasks import TaskSet
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.digests import Buffer, Digest
-from dualgap.storage.weights import WeightIndex, decode_weight_part, iterate_weight_part
-
-READ_TIMEOUT = 120.0
-CONCURRENT_PART_COUNT = 8
+from dualgap.storage.digests import Digest
+from dualgap.storage.weights import WeightIndex, count_stored_weights
 
 
 async def read_weight_index(blobs: BlobClient, version: Version) -> WeightIndex:
@@ -47,16 +31,35 @@ async def read_weight_index(blobs: BlobClient, version: Version) -> WeightIndex:
 async def estimate_weight_count(blobs: BlobClient, version: Version) -> int:
     """Extrapolate the number of nonzero weights from the first part."""
     index, derived_parts = await _read_index_and_parts(blobs, version)
-    for digest in index.parts[:1]:
+    if index.parts:
         with contextlib.suppress(MissingBlobError):  # open_model reports it.
-            content = await _read_part(blobs, derived_parts, digest)
-            return len(index.parts) * len((await run_blocking(decode_weight_part, content))[0])
+            content = await WeightLoader(blobs, index, derived_parts).read_part(0)
+            return len(index.parts) * count_stored_weights(content)
     return 0
 
 
-async def read_model(blobs: BlobClient, version: Version) -> Model:
-    async with ModelCache(blobs).open_model(version) as model:
-        return model
+async def read_model(
+    blobs: BlobClient,
+    version: Version,
+    base: BaseWeights | None = None,
+    thread_count: int = DEFAULT_THREAD_COUNT,
+) -> Model:
+    """Raises CollectedError if no server that blobs knows has the weights."""
+    with _report_missing_weights(version):
+        index, parts = await _read_index_and_parts(blobs, version)
+        loader = WeightLoader(blobs, index, parts, thread_count=thread_count)
+        weights = await loader.load_weights(version.weights, base)
+    return Model(weights, index.intercept, _create_metadata(version, index))
+
+
+@contextlib.contextmanager
+def _report_missing_weights(version: Version) -> Iterator[None]:
+    try:
+        yield
+    except MissingBlobError as error:
+        raise CollectedError(
+            f"the weights of version {version.version} of model {version.model!r} are not retained"
+        ) from error
 
 
 class ModelCache:
@@ -84,14 +87,9 @@ class ModelCache:
         """Raises CollectedError if no server that blobs knows has the weights."""
         read_index = partial(_read_index_and_parts, self._blobs, version)
         async with contextlib.AsyncExitStack() as stack:
-            try:
+            with _report_missing_weights(version):
                 entry = self._open_entry(version.weights or version.manifest, read_index)
                 index, weights = await stack.enter_async_context(entry)
-            except MissingBlobError as error:
-                raise CollectedError(
-                    f"the weights of version {version.version} of model {version.model!r} are "
-                    "not retained"
-                ) from error
             yield Model(weights, index.intercept, _create_metadata(version, index))
 
     @contextlib.asynccontextmanager
@@ -114,9 +112,8 @@ class ModelCache:
                 async with self._load_lock:
                     if key not in self._entries:
                         index, parts = await read_index()
-                        read_part = partial(_read_part, self._blobs, parts)
-                        weights = await _read_weights(index, read_part, self._reserve_memory)
-                        self._entries[key] = index, weights
+                        loader = WeightLoader(self._blobs, index, parts, self._reserve_memory)
+                        self._entries[key] = index, await loader.load_weights()
             self._entries[key] = self._entries.pop(key)
             yield self._entries[key]
         finally:
@@ -140,76 +137,6 @@ class ModelCache:
             self._evict_entries(0)
         if is_exceeded():
             raise UnavailableError(f"other requests use too much of {limit}")
-
-
-async def _read_weights(
-    index: WeightIndex,
-    read_part: Callable[[Digest], Awaitable[Buffer]],
-    reserve_memory: Callable[[int], None],
-) -> SparseWeights:
-    """The parts are a job's shards, the ranges of an upload, or the rotated shards of 0.1.0.
-
-    No record says which. A wrong guess fails within a few parts, or gives the same weights.
-    """
-    parts, count = index.parts, max(1, len(index.parts))
-    for segment_count, ordered in (count, parts), (1, parts), (count, parts[1:] + parts[:1]):
-        with contextlib.suppress(KeyOrderError):
-            builder = WeightBuilder(index.feature_count, segment_count, index.stripe_bits)
-            await _add_parts(builder, ordered, index.extra_weights, read_part, reserve_memory)
-            return await run_blocking(builder.create_weights)
-    raise FormatVersionError("the parts of the weights have an order that this release cannot read")
-
-
-async def _add_parts(
-    builder: WeightBuilder,
-    parts: Sequence[Digest],
-    extra_weights: Sequence[tuple[int, float]],
-    read_part: Callable[[Digest], Awaitable[Buffer]],
-    reserve_memory: Callable[[int], None],
-) -> None:
-    def convert_part(part_index: int, content: Buffer) -> list[WeightPart]:
-        layout = ShardLayout(len(parts), builder.layout.stripe_bits)
-        extras = sorted(pair for pair in extra_weights if layout.find_shards(pair[0]) == part_index)
-        batches = []
-        for features, values in iterate_weight_part(content):
-            count = bisect(extras, (features[-1], math.inf)) if len(features) else len(extras)
-            batch = _override_weights(features, values, extras[:count])
-            batches.append(builder.encode_part(*batch))
-            del extras[:count]
-        return batches
-
-    def add_batches(batches: list[WeightPart]) -> None:
-        for batch in batches:
-            builder.add_part(batch)
-
-    async def load_part(part_index: int) -> list[WeightPart]:
-        return await run_blocking(convert_part, part_index, await read_part(parts[part_index]))
-
-    with TaskSet() as tasks:
-        pending = deque[asyncio.Task[list[WeightPart]]]()
-        for part_index in range(len(parts)):
-            stop = min(part_index + CONCURRENT_PART_COUNT, len(parts))
-            for next_index in range(part_index + len(pending), stop):
-                pending.append(tasks.start_task(load_part(next_index)))
-            await run_blocking(add_batches, await pending.popleft())
-            reserve_memory(builder.byte_count)
-
-
-def _override_weights(
-    features: Integers, values: Floats, pairs: Sequence[tuple[int, float]]
-) -> tuple[Integers, Floats]:
-    """features and pairs ascend, and so does the result."""
-    if not pairs:
-        return features, values
-    all_features = np.concatenate([[feature for feature, _ in pairs], features])
-    features, indices = np.unique(all_features, return_index=True)
-    values = np.concatenate([[weight for _, weight in pairs], values])[indices]
-    is_nonzero = values.view(np.uint64) != 0
-    return features[is_nonzero], values[is_nonzero]
-
-
-async def _read_part(blobs: BlobClient, derived: Mapping[Digest, bytes], digest: Digest) -> Buffer:
-    return derived.get(digest) or await blobs.get_blob(digest, READ_TIMEOUT)
 
 
 def reject_retained_version(version: Version, retained: Sequence[Version]) -> None:

@@ -15,6 +15,7 @@ import numpy as np
 import scipy.sparse
 from numpy.typing import NDArray
 
+from dualgap.checkpoints.weight_loader import BaseWeights
 from dualgap.client.models.downloads import download_model
 from dualgap.client.session.connection import DEFAULT_RETRY_TIMEOUT, Connection
 from dualgap.client.session.loop_thread import LoopThread
@@ -232,14 +233,16 @@ class ModelReader:
         if is_first:
             logger.warning("refresh_failed model=%s error=%r", self._name, str(self._last_error))
 
-    async def _download_model(self) -> tuple[Version, Model]:
-        version, model = await download_model(self._connection, self._name, self._selector)
+    async def _download_model(self, base: BaseWeights | None = None) -> tuple[Version, Model]:
+        version, model = await download_model(self._connection, self._name, self._selector, base)
         await run_blocking(model.sparse_weights.prepare_scoring)  # So that no prediction waits.
         return version, model
 
     async def _load_new_version(self) -> None:
         if self._is_new(await self._connection.send_read(GetVersion(self._name, self._selector))):
-            version, model = await self._download_model()
+            digest = self._version.weights
+            base = BaseWeights(digest, self._model.sparse_weights) if digest else None
+            version, model = await self._download_model(base)
             if self._is_new(version):
                 self._version, self._model = version, model
 

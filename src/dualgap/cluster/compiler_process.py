@@ -11,6 +11,7 @@ from typing import Any
 
 from numba.core import event
 
+from dualgap.checkpoints.weight_loader import import_weight_changes
 from dualgap.cluster.child_processes import ChildProcess, start_module
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.process_setup import exclude_unused_modules, freeze_new_objects
@@ -51,5 +52,9 @@ def load_kernels_in_parallel() -> None:
 if __name__ == "__main__":
     exclude_unused_modules()
     with freeze_new_objects():
-        (KERNEL_LOADERS[sys.argv[1]] if sys.argv[1:] else load_kernels_in_parallel)()
+        if sys.argv[1:]:
+            KERNEL_LOADERS[sys.argv[1]]()
+        else:
+            load_kernels_in_parallel()
+            import_weight_changes()
     os._exit(0)

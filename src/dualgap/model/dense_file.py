@@ -10,7 +10,8 @@ import msgspec
 import numpy as np
 
 from dualgap.model.linear_model import Model, ModelMetadata, validate_format_version
-from dualgap.model.sparse_weights import BATCH_SIZE, SparseWeights, convert_dense_batches
+from dualgap.model.sparse_weights import SparseWeights, convert_dense_batches
+from dualgap.model.weight_parts import BATCH_SIZE
 
 
 class _ArchiveWithoutWeights(io.BytesIO):

@@ -6,8 +6,6 @@ from collections.abc import Generator
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
-import numpy as np
-
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.files.locations import AnyLocation, parse_location
 from dualgap.model import dense_file, onnx_file, parquet_file, sparse_file
@@ -78,8 +76,7 @@ def _read_model(stream: BinaryIO, source: str) -> Model:
             model = dense_file.read_model(stream)
         else:
             raise ValueError("expected the format .sparse, .parquet or .npz")
-        exceptions = model.sparse_weights.get_arrays().exceptions
-        if not (np.isfinite(exceptions).all() and math.isfinite(model.intercept)):
+        if not (model.sparse_weights.is_finite and math.isfinite(model.intercept)):
             raise ValueError("a weight or the intercept is not finite")
     except FormatVersionError as error:
         raise FormatVersionError(f"{source} has {error}") from None

@@ -5,7 +5,8 @@ from typing import BinaryIO
 import msgspec
 
 from dualgap.model.linear_model import Model, ModelMetadata, validate_format_version
-from dualgap.model.sparse_weights import BATCH_SIZE, WeightBuilder
+from dualgap.model.sparse_weights import convert_batches
+from dualgap.model.weight_parts import BATCH_SIZE
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 
 MAGIC = b"PAR1"
@@ -40,8 +41,10 @@ def read_model(stream: BinaryIO) -> Model:
     if b"format_version" not in description:
         raise ValueError("its Parquet metadata has no format_version")
     validate_format_version(int(description[b"format_version"]))
-    builder = WeightBuilder(int(description[b"feature_count"]))
-    for batch in file.iter_batches(BATCH_SIZE, columns=["index", "weight"], use_threads=False):
-        builder.add_part(builder.encode_part(batch["index"].to_numpy(), batch["weight"].to_numpy()))
+    batches = file.iter_batches(BATCH_SIZE, columns=["index", "weight"], use_threads=False)
+    weights = convert_batches(
+        int(description[b"feature_count"]),
+        ((batch["index"].to_numpy(), batch["weight"].to_numpy()) for batch in batches),
+    )
     metadata = msgspec.json.decode(description[b"metadata"], type=ModelMetadata)
-    return Model(builder.create_weights(), float(description[b"intercept"]), metadata)
+    return Model(weights, float(description[b"intercept"]), metadata)

@@ -1,4 +1,4 @@
-"""model.sparse, which has the arrays of SparseWeights. docs/model-file.md describes it."""
+"""model.sparse, which has one WeightPart with all stripes. docs/model-file.md describes it."""
 
 import io
 import struct
@@ -11,20 +11,13 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from dualgap.model.linear_model import Model, ModelMetadata, validate_format_version
-from dualgap.model.shard_layout import ShardLayout
-from dualgap.model.sparse_weights import (
-    BATCH_SIZE,
-    SparseWeights,
-    WeightArrays,
-    count_entries,
-    list_bits,
-    pack_bits,
-)
+from dualgap.model.sparse_weights import SparseWeights, WeightBuilder
 from dualgap.model.weight_codes import ESCAPE_CODE
+from dualgap.model.weight_parts import BATCH_SIZE, WeightPart, list_bits, pack_bits
 
 MAGIC = b"DGSPARSE"
-# The magic, format_version, feature_count, the layout, the metadata's length and the intercept.
-_HEADER = struct.Struct("<8s5Id")
+# The magic, format_version, feature_count, the metadata's length and the intercept.
+_HEADER = struct.Struct("<8s3Id")
 # The levels above the directory, which make the file's size independent of feature_count.
 _UPPER_LEVEL_COUNT = 5
 _CRC_RESIDUE = 0x2144DF1C  # The CRC-32 of any bytes that end with their own little-endian CRC-32.
@@ -33,7 +26,7 @@ _CRC_RESIDUE = 0x2144DF1C  # The CRC-32 of any bytes that end with their own lit
 def encode_envelope(model: Model) -> tuple[bytes, bytes]:
     """Return the bytes before and after the weights."""
     weights, metadata = model.sparse_weights, msgspec.json.encode(model.metadata)
-    counts = weights.feature_count, *weights.layout, len(metadata)
+    counts = weights.feature_count, len(metadata)
     prefix = _HEADER.pack(MAGIC, model.metadata.format_version, *counts, model.intercept) + metadata
     checksum = zlib.crc32(prefix)
     for chunk in iterate_weights(weights):
@@ -42,17 +35,23 @@ def encode_envelope(model: Model) -> tuple[bytes, bytes]:
 
 
 def iterate_weights(weights: SparseWeights) -> Iterator[memoryview]:
-    directory, *arrays = weights.get_arrays()
+    directory = weights.get_directory()
     indices: NDArray[Any] = np.flatnonzero(directory)
     levels = [directory[indices]]
     for _ in range(_UPPER_LEVEL_COUNT):
         indices, bitmaps = pack_bits(indices)
         levels.append(bitmaps)
     root = levels.pop() if len(indices) else np.zeros(1, np.uint32)
-    tables: list[Any] = [root, *reversed(levels), *arrays]
-    for array in tables:
-        for start in range(0, len(array), BATCH_SIZE):
-            yield np.ascontiguousarray(array[start : start + BATCH_SIZE]).view(np.uint8).data
+    for bitmaps in (root, *reversed(levels)):
+        yield bitmaps.view(np.uint8).data
+    groups, exceptions = weights.split_stripes(), []
+    for stripes in groups:
+        yield weights.get_words(stripes).view(np.uint8).data
+    for part in map(weights.get_part, groups):
+        # The numbers in escape codes depend on the order in which the weights were loaded.
+        yield np.minimum(part.codes, ESCAPE_CODE).view(np.uint8).data
+        exceptions.append(part.exceptions.view(np.uint8).data)
+    yield from exceptions
 
 
 def read_model(stream: BinaryIO) -> Model:
@@ -72,20 +71,19 @@ def read_model(stream: BinaryIO) -> Model:
         return array
 
     fields = _HEADER.unpack(stream.read(_HEADER.size))
-    _, version, feature_count, segment_count, stripe_bits, metadata_length, intercept = fields
-    layout = ShardLayout(segment_count, stripe_bits)
+    _, version, feature_count, metadata_length, intercept = fields
     validate_format_version(version)
     metadata = msgspec.json.decode(read_array(np.uint8, metadata_length).data, type=ModelMetadata)
     indices: NDArray[Any] = np.zeros(1, np.int64)
-    directory = np.zeros(segment_count * count_entries(feature_count, layout), np.uint32)
     for _ in range(_UPPER_LEVEL_COUNT):
         indices = list_bits(indices, read_array(np.uint32, len(indices)))
-    directory[indices] = read_array(np.uint32, len(indices))
+    directory = read_array(np.uint32, len(indices))
     words = read_array(np.uint32, np.bitwise_count(directory).sum())
     codes = read_array(np.uint16, np.bitwise_count(words).sum())
     batches = np.array_split(codes, 1 + len(codes) // BATCH_SIZE)
     exceptions = read_array(np.float64, sum(np.sum(batch >= ESCAPE_CODE) for batch in batches))
     if stream.tell() != stop:
         raise ValueError("it has bytes after the weights")
-    arrays = WeightArrays(directory, words, codes, exceptions)
-    return Model(SparseWeights(feature_count, layout, arrays), intercept, metadata)
+    builder = WeightBuilder(feature_count)
+    builder.add_part(WeightPart(indices, directory, words, codes, exceptions))
+    return Model(builder.create_weights(), intercept, metadata)

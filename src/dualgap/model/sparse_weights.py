@@ -1,44 +1,38 @@
 """The weights of a model in memory: 2 bytes for each nonzero one, and two levels of bitmaps.
 
-Segment s has the features of shard s of a ShardLayout, so that loading a model concatenates its
-stored parts and never sorts them. A feature's key is its index in that order.
-
-A word covers 32 keys, and is stored only if one of them has a weight. The directory has one entry
-for 32 words. Both are uint64: a bitmap in the lower half, and in the upper half its rank, which is
-the number of bits in all previous bitmaps. Readers import this module without Numba.
+The directory has an entry for each stripe. Entries and words are uint64: the bitmap of a WeightPart
+in the lower half, and in the upper half its rank, which is the index of its first word or code.
+Parts are stored in the order of their arrival, so loading a model never sorts or waits for one.
+Readers import this module without Numba.
 """
 
 import functools
 import math
+import threading
 from collections.abc import Callable, Iterable, Iterator
-from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from dualgap.model.shard_layout import MAX_STRIPE_BITS, ShardLayout
-from dualgap.model.weight_codes import (
-    CODE_VALUES,
-    ESCAPE_CODE,
-    UNUSED_CODE,
-    Codes,
-    Floats,
-    encode_values,
+from dualgap.model.weight_codes import CODE_VALUES, ESCAPE_CODE, Codes, Floats
+from dualgap.model.weight_parts import (
+    BATCH_SIZE,
+    STRIPE_LENGTH,
+    Batch,
+    Bitmaps,
+    Integers,
+    WeightPart,
+    align_batches,
+    decode_part,
+    encode_part,
 )
 from dualgap.runtime.caching import cache_property
 from dualgap.runtime.kernels import compile_lazy_kernel
 from dualgap.schema.limits import MAX_FEATURE_COUNT
 
-Integers = NDArray[np.integer[Any]]
-Bitmaps = NDArray[np.uint32]
 Words = NDArray[np.uint64]
 
-KEYS_PER_ENTRY = 32 * 32
-# Keys then stay below 2^31.
-MAX_SEGMENT_COUNT = 2**19
-# Temporary arrays have about this many weights.
-BATCH_SIZE = 2**20
 # A model with at most this many features also has a dense array, which Python indexes faster.
 MAX_DENSE_FEATURE_COUNT = 2**22
 # In a process that scores raw rows, the limit includes the default modulus, and 134 MB.
@@ -47,28 +41,27 @@ MAX_SCORING_DENSE_FEATURE_COUNT = 2**24
 CACHED_WEIGHT_COUNT = 2**16
 # An escape code counts the exceptions since the start of its block of 2^9 codes.
 _BLOCK_BITS = 9
+# A slice in Python costs as much as indexing this many elements with an array.
+_MIN_SLICE_LENGTH = 64
 
 
-class WeightArrays(NamedTuple):
-    """The bitmaps without their ranks, and the values in the order of their keys."""
+class _Tables(NamedTuple):
+    """Each part starts a block. Escape codes that no word lists fill the previous one."""
 
-    directory: Bitmaps
-    words: Bitmaps
+    directory: Words
+    words: Words
     codes: Codes
+    block_starts: NDArray[np.int64]
     exceptions: Floats
 
 
 class SparseWeights:
-    """An immutable vector of feature_count weights. It takes ownership of arrays.codes."""
+    """An immutable vector of feature_count weights. WeightBuilder creates it."""
 
-    def __init__(self, feature_count: int, layout: ShardLayout, arrays: WeightArrays) -> None:
-        self.feature_count, self.layout = feature_count, layout
-        self.nonzero_count = len(arrays.codes)
-        self._segment_length = KEYS_PER_ENTRY * count_entries(feature_count, layout)
-        self._directory, self._words = _add_ranks(arrays.directory), _add_ranks(arrays.words)
-        self._codes, self._exceptions = arrays.codes, arrays.exceptions
-        self._block_starts = _number_exceptions(arrays.codes)
-        if (self._list_entries(self._arrange_entries()[:, -1])[0] >= feature_count).any():
+    def __init__(self, feature_count: int, nonzero_count: int, tables: _Tables) -> None:
+        self.feature_count, self.nonzero_count, self._tables = feature_count, nonzero_count, tables
+        last_part = self.get_part(np.array([len(tables.directory) - 1]))
+        if (decode_part(last_part)[0] >= feature_count).any():
             raise ValueError(f"an index is not below {feature_count=}")
         # With a final 0 for all features beyond the model's.
         self._dense: Floats | None = None
@@ -76,16 +69,15 @@ class SparseWeights:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The closure of get_weight cannot be pickled."""
-        return SparseWeights, (self.feature_count, self.layout, self.get_arrays())
+        return SparseWeights, (self.feature_count, self.nonzero_count, self._tables)
 
     @property
     def byte_count(self) -> int:
-        arrays = *self._get_tables(), self._dense
-        return sum(array.nbytes for array in arrays if array is not None)
+        return sum(array.nbytes for array in (*self._tables, self._dense) if array is not None)
 
-    def get_arrays(self) -> WeightArrays:
-        bitmaps = (level.view(np.uint32)[::2] for level in (self._directory, self._words))
-        return WeightArrays(next(bitmaps), next(bitmaps), self._codes, self._exceptions)
+    @property
+    def is_finite(self) -> bool:
+        return bool(np.isfinite(self._tables.exceptions).all())
 
     def prepare_scoring(self) -> None:
         """Spend a bounded amount of memory on faster lookups. Later calls do nothing."""
@@ -95,8 +87,7 @@ class SparseWeights:
         """Return the weights of nonnegative features, and 0 for those beyond feature_count."""
         if self._dense is not None:
             return self._dense.take(features, mode="clip")
-        shape = self.feature_count, *self.layout, self._segment_length
-        arguments = *shape, *self._get_tables(), CODE_VALUES
+        arguments = self.feature_count, *self._tables, CODE_VALUES
         return _take_weights(features.astype(np.uint32), *arguments)
 
     @cache_property
@@ -105,21 +96,16 @@ class SparseWeights:
         self.prepare_scoring()
         if self._dense is not None:
             return self._dense.data.__getitem__
-        (segment_count, stripe_bits), segment_length = self.layout, self._segment_length
-        offset_mask = (1 << stripe_bits) - 1
-        tables: list[Any] = [array.data for array in (*self._get_tables(), CODE_VALUES)]
+        tables: list[Any] = [array.data for array in (*self._tables, CODE_VALUES)]
         directory, words, codes, block_starts, exceptions, values = tables
         masks = [(2 << bit) - 1 for bit in range(32)]
         bits = [1 << bit for bit in range(32)]
 
         @functools.lru_cache(CACHED_WEIGHT_COUNT)
         def get_weight(feature: int) -> Any:
-            stripe = feature >> stripe_bits
-            key = stripe // segment_count << stripe_bits | feature & offset_mask
-            key += stripe % segment_count * segment_length
-            word, bit = directory[key >> 10], key >> 5 & 31
+            word, bit = directory[feature >> 10], feature >> 5 & 31
             if word & bits[bit]:
-                word, bit = words[(word >> 32) + (word & masks[bit]).bit_count() - 1], key & 31
+                word, bit = words[(word >> 32) + (word & masks[bit]).bit_count() - 1], feature & 31
                 if word & bits[bit]:
                     rank = (word >> 32) + (word & masks[bit]).bit_count() - 1
                     if (code := codes[rank]) < ESCAPE_CODE:
@@ -129,49 +115,58 @@ class SparseWeights:
 
         return get_weight
 
-    def iterate_batches(self) -> Iterator[tuple[Integers, Floats]]:
+    def get_directory(self) -> Bitmaps:
+        """Return the bitmap of the words of each stripe."""
+        return self._tables.directory.view(np.uint32)[::2]
+
+    def get_part(self, stripes: Integers, has_exceptions: bool = True) -> WeightPart:
+        """Return the weights of ascending stripes. The result's arrays must not be changed."""
+        directory, words, all_codes, block_starts, exceptions = self._tables
+        stripes = stripes[self.get_directory()[stripes] != 0]
+        word_starts, word_stops = _get_rank_ranges(directory[stripes])
+        code_stops = _get_rank_ranges(words[word_stops - 1])[1]
+        code_starts = _get_rank_ranges(words[word_starts])[0]
+        codes, ends = _gather_ranges(all_codes, code_starts, code_stops), code_stops - code_starts
+        escapes, ends = np.flatnonzero(has_exceptions and codes >= ESCAPE_CODE), ends.cumsum()
+        ranks = escapes + (code_stops - ends)[ends.searchsorted(escapes, "right")]
+        return WeightPart(
+            stripes,
+            self.get_directory()[stripes],
+            self.get_words(stripes),
+            codes,
+            exceptions[block_starts[ranks >> _BLOCK_BITS] + (codes[escapes] - ESCAPE_CODE)],
+        )
+
+    def get_words(self, stripes: Integers) -> Bitmaps:
+        """Like get_part(stripes).words, for stripes that have weights."""
+        ranges = _get_rank_ranges(self._tables.directory[stripes])
+        return _gather_ranges(self._tables.words, *ranges).astype(np.uint32)
+
+    def split_stripes(self) -> list[Integers]:
+        """Return the ascending stripes that have weights, in groups of about BATCH_SIZE bits."""
+        stripes = np.flatnonzero(directory := self.get_directory())
+        part_indices = (
+            np.bitwise_count(directory[stripes]).cumsum(dtype=np.int64) * 32 // BATCH_SIZE
+        )
+        return np.split(stripes, np.flatnonzero(np.diff(part_indices)) + 1)
+
+    def iterate_batches(self) -> Iterator[Batch]:
         """Yield all features with nonzero weights in ascending order, and those weights."""
-        # Listing and sorting a weight takes several times as long as looking up a feature.
-        if self._dense is not None or 4 * self.nonzero_count > self.feature_count:
-            for start in range(0, self.feature_count, BATCH_SIZE):
-                values = self.take(np.arange(start, min(start + BATCH_SIZE, self.feature_count)))
-                indices = np.flatnonzero(values.view(np.uint64) != 0)
-                yield start + indices, values[indices]
-            return
-        for entries in self._split_entries(self._arrange_entries()):
-            features, values = self._list_entries(entries)
-            order = features.argsort()
-            yield features[order], values[order]
+        return map(decode_part, map(self.get_part, self.split_stripes()))
 
     def create_dense_array(self, length: int) -> Floats:
         dense = np.zeros(length)
-        # Listing a weight takes about ten times as long as expanding a feature.
-        if 10 * self.nonzero_count < self.feature_count:
-            for entries in self._split_entries(np.arange(len(self._directory)).reshape(1, -1)):
-                dense.put(*self._list_entries(entries))
-            return dense
-        directory, words, codes, exceptions = self.get_arrays()
-        codes = _expand_items(_expand_items(directory, words, 0), codes, UNUSED_CODE)
-        segment_count, stripe_bits = self.layout
-        codes, values = codes.reshape(segment_count, -1, 2**stripe_bits), CODE_VALUES.copy()
-        values[UNUSED_CODE] = 0.0
-        period = segment_count << stripe_bits
-        step = max(1, 2**16 // period)  # Such a batch stays in the cache.
-        for start in range(0, math.ceil(self.feature_count / period), step):
-            target = dense[start * period : (start + step) * period]
-            batch = codes[:, start : start + step].swapaxes(0, 1).ravel()[: len(target)]
-            values.take(batch, out=target[: len(batch)], mode="wrap")
-        segments, positions = np.divmod(np.flatnonzero(codes >= ESCAPE_CODE), self._segment_length)
-        dense[self.layout.find_features(segments, positions)] = exceptions
+        for features, values in self.iterate_batches():
+            dense[features] = values
         return dense
 
     def compute_norms(self) -> tuple[float, float]:
-        """Return the sums of the absolute values and of the squares, whatever the segments are."""
-        counts = np.zeros(len(CODE_VALUES), np.int64)
-        for start in range(0, self.nonzero_count, BATCH_SIZE):
-            counts += np.bincount(self._codes[start : start + BATCH_SIZE], minlength=len(counts))
+        """Return the sums of the absolute values and of the squares, whatever the parts are."""
+        counts, codes = np.zeros(len(CODE_VALUES), np.int64), self._tables.codes
+        for start in range(0, len(codes), BATCH_SIZE):
+            counts += np.bincount(codes[start : start + BATCH_SIZE], minlength=len(counts))
         counts[ESCAPE_CODE:] = 0
-        values, exceptions = abs(CODE_VALUES), np.sort(abs(self._exceptions))
+        values, exceptions = abs(CODE_VALUES), np.sort(abs(self._tables.exceptions))
         l1_norm = (counts * values).sum() + exceptions.sum()
         return float(l1_norm), float((counts * values**2).sum() + np.square(exceptions).sum())
 
@@ -179,116 +174,119 @@ class SparseWeights:
         if self._dense is None and self.feature_count <= max_feature_count:
             self._dense = self.create_dense_array(self.feature_count + 1)
 
-    def _get_tables(self) -> tuple[Words, Words, Codes, NDArray[np.int64], Floats]:
-        return self._directory, self._words, self._codes, self._block_starts, self._exceptions
 
-    def _arrange_entries(self) -> Integers:
-        """Return a row for each segment. Each column then covers one range of features."""
-        return np.arange(len(self._directory)).reshape(self.layout.shard_count, -1)
-
-    def _split_entries(self, entries: Integers) -> Iterator[Integers]:
-        """Yield ranges of the columns of entries, each with about BATCH_SIZE bits in its words."""
-        word_counts = np.bitwise_count(self.get_arrays().directory).reshape(entries.shape)
-        batch_indices = 32 * word_counts.sum(axis=0, dtype=np.int64).cumsum() // BATCH_SIZE
-        starts = np.flatnonzero(np.diff(batch_indices, prepend=-1))
-        for start, stop in pairwise([*starts, len(batch_indices)]):
-            yield entries[:, start:stop].ravel()
-
-    def _list_entries(self, entries: Integers) -> tuple[Integers, Floats]:
-        keys = ranks = entries
-        for level in (self._directory, self._words):
-            words = level[ranks]
-            bitmaps = words.astype(np.uint32)
-            keys, counts = list_bits(keys, bitmaps), np.bitwise_count(bitmaps).astype(np.int64)
-            offsets = (words >> 32).astype(np.int64) - (counts.cumsum() - counts)
-            ranks = offsets.repeat(counts) + np.arange(len(keys))
-        codes = self._codes[ranks]
-        values, escapes = CODE_VALUES[codes], np.flatnonzero(codes >= ESCAPE_CODE)
-        starts = self._block_starts[ranks[escapes] >> _BLOCK_BITS]
-        values[escapes] = self._exceptions[starts + (codes[escapes] - ESCAPE_CODE)]
-        segments = keys // self._segment_length
-        return self.layout.find_features(segments, keys - segments * self._segment_length), values
-
-
-class KeyOrderError(ValueError):
+class SharedStripeError(ValueError):
     pass
 
 
-class WeightPart(NamedTuple):
-    """The weights of a range of keys. word_range has the indices of its first and last word."""
+class _GrowingArray:
+    """Spare capacity is never touched, so it takes no memory."""
 
-    word_range: list[int]
-    entries: Integers
-    arrays: WeightArrays
+    def __init__(self, dtype: DTypeLike, part_count: int, lock: "threading.Lock") -> None:
+        self.length, self._part_count, self._lock = 0, part_count, lock
+        self._array = np.empty(0, dtype)
+
+    def reserve_items(self, items: NDArray[Any], alignment: int = 1, padding: int = 0) -> int:
+        """Return the index at which write_items must put them. Call this with the lock held."""
+        start = self.length + -self.length % alignment
+        stop = start + len(items)
+        if not start and self._part_count == 1:
+            self._array = items
+        elif stop > len(self._array):
+            # Parts have similar sizes, so the first one almost always decides the capacity.
+            capacity = 2 * stop if start else 5 * (stop + alignment) * self._part_count // 4
+            previous, self._array = self.get_items(), np.empty(capacity + stop, items.dtype)
+            self._array[: self.length] = previous
+        self._array[self.length : start], self.length = padding, stop
+        return start
+
+    def write_items(self, start: int, items: NDArray[Any]) -> None:
+        """Copy without the lock, because page faults can take longer than all decoding."""
+        target = items
+        while True:
+            with self._lock:
+                if target is self._array:
+                    return
+                target = self._array
+            target[start : start + len(items)] = items
+
+    def get_items(self) -> NDArray[Any]:
+        return self._array[: self.length]
 
 
 class WeightBuilder:
-    """Concatenates parts whose keys ascend. A large bytearray grows without a copy."""
+    """Collects parts with disjoint stripes, in any order.
 
-    def __init__(self, feature_count: int, segment_count: int = 1, stripe_bits: int = 0) -> None:
-        self._feature_count, self.layout = feature_count, ShardLayout(segment_count, stripe_bits)
-        entry_count = count_entries(feature_count, self.layout)
-        self._segment_length = KEYS_PER_ENTRY * entry_count
-        self._directory = np.zeros(segment_count * entry_count, np.uint32)
-        self._words, self._codes, self._exceptions = bytearray(), bytearray(), bytearray()
-        self._last_word_index = -1
+    With a part_count above 1, which is an estimate, several threads may add parts at once.
+    """
+
+    def __init__(self, feature_count: int, part_count: int = 1) -> None:
+        if not 0 <= feature_count <= MAX_FEATURE_COUNT:
+            raise ValueError(f"{feature_count=} is out of range")
+        self._feature_count, self._nonzero_count = feature_count, 0
+        self._directory = np.zeros(max(1, math.ceil(feature_count / STRIPE_LENGTH)), np.uint64)
+        dtypes = np.uint64, np.uint16, np.int64, np.float64
+        self._lock = threading.Lock()
+        self._arrays = [_GrowingArray(dtype, part_count, self._lock) for dtype in dtypes]
 
     @property
     def byte_count(self) -> int:
-        """The peak memory of create_weights, in which each bitmap has a copy with a rank."""
-        bitmap_bytes = self._directory.nbytes + len(self._words)
-        return 3 * bitmap_bytes + len(self._codes) + len(self._exceptions)
-
-    def encode_part(self, features: Integers, values: Floats) -> WeightPart:
-        """Any thread may call this."""
-        if len(features) and not 0 <= features.min() <= features.max() < self._feature_count:
-            raise ValueError(f"an index is not below feature_count={self._feature_count}")
-        keys = features.astype(np.uint32, copy=False)
-        positions = self.layout.find_positions(keys)
-        keys = self.layout.find_shards(keys) * self._segment_length + positions
-        if (keys[1:] <= keys[:-1]).any():
-            raise KeyOrderError("the indices do not ascend")
-        word_indices, words = pack_bits(keys)
-        entries, directory = pack_bits(word_indices)
-        arrays = WeightArrays(directory, words, *encode_values(np.asarray(values, np.float64)))
-        return WeightPart(word_indices[:1].tolist() + word_indices[-1:].tolist(), entries, arrays)
+        return self._directory.nbytes + sum(array.get_items().nbytes for array in self._arrays)
 
     def add_part(self, part: WeightPart) -> None:
-        if not part.word_range:
+        """Takes ownership of part.codes and part.exceptions."""
+        if (part.stripes[-1:] >= len(self._directory)).any():
+            raise ValueError(f"an index is not below feature_count={self._feature_count}")
+        (entries, _), (ranked_words, count) = _add_ranks(part.directory), _add_ranks(part.words)
+        if count != len(part.codes):
+            raise ValueError(f"{count} distinct indices have {len(part.codes)} weights")
+        if not count:
             return
-        (first_index, last_index), (directory, words, codes, exceptions) = part[0], part.arrays
-        if first_index == self._last_word_index:
-            previous, first = int.from_bytes(self._words[-4:], "little"), int(words[0])
-            is_ascending, words[0] = previous < first & -first, previous | first
-            del self._words[-4:]
-        else:
-            is_ascending = first_index > self._last_word_index
-        if not is_ascending:
-            raise KeyOrderError("the indices do not ascend")
-        self._last_word_index = last_index
-        self._directory[part.entries] |= directory
-        self._words += words.data
-        self._codes += codes.data
-        self._exceptions += exceptions.data
+        exception_starts = _number_exceptions(part.codes)
+        with self._lock:
+            if self._directory[part.stripes].any():
+                raise SharedStripeError("two parts have weights in the same stripe")
+            words, codes, block_starts, exceptions = self._arrays
+            starts = (
+                words.reserve_items(ranked_words),
+                codes.reserve_items(part.codes, 2**_BLOCK_BITS, ESCAPE_CODE),
+                block_starts.reserve_items(exception_starts),
+                exceptions.reserve_items(part.exceptions),
+            )
+            self._directory[part.stripes] = entries + (starts[0] << 32)
+            self._nonzero_count += count
+        ranked_words += starts[1] << 32
+        exception_starts += starts[3]
+        items: list[Any] = [ranked_words, part.codes, exception_starts, part.exceptions]
+        for array, start, content in zip(self._arrays, starts, items, strict=True):
+            array.write_items(start, content)
 
     def create_weights(self) -> SparseWeights:
-        arrays = WeightArrays(
-            self._directory,
-            np.frombuffer(self._words, np.uint32),
-            np.frombuffer(self._codes, np.uint16),
-            np.frombuffer(self._exceptions, np.float64),
-        )
-        return SparseWeights(self._feature_count, self.layout, arrays)
+        tables = _Tables(self._directory, *(array.get_items() for array in self._arrays))
+        return SparseWeights(self._feature_count, self._nonzero_count, tables)
+
+
+def convert_batches(feature_count: int, batches: Iterable[Batch]) -> SparseWeights:
+    """The features of batches must ascend, also from one batch to the next."""
+    builder = WeightBuilder(feature_count)
+    for features, values in align_batches(batches):
+        if len(features) and not 0 <= features[0] <= features[-1] < feature_count:
+            raise ValueError(f"an index is not below {feature_count=}")
+        builder.add_part(encode_part(features, values))
+    return builder.create_weights()
 
 
 def convert_dense_batches(feature_count: int, batches: Iterable[Floats]) -> SparseWeights:
     """Keep every value other than +0.0."""
-    builder, start = WeightBuilder(feature_count), 0
-    for values in batches:
-        indices = np.flatnonzero(values.view(np.uint64) != 0)
-        builder.add_part(builder.encode_part(start + indices, values[indices]))
-        start += len(values)
-    return builder.create_weights()
+
+    def select_nonzeros() -> Iterator[Batch]:
+        start = 0
+        for values in batches:
+            indices = np.flatnonzero(values.view(np.uint64) != 0)
+            yield start + indices, values[indices]
+            start += len(values)
+
+    return convert_batches(feature_count, select_nonzeros())
 
 
 def convert_dense_array(weights: ArrayLike) -> SparseWeights:
@@ -296,50 +294,33 @@ def convert_dense_array(weights: ArrayLike) -> SparseWeights:
     return convert_dense_batches(len(values), np.array_split(values, 1 + len(values) // BATCH_SIZE))
 
 
-def count_entries(feature_count: int, layout: ShardLayout) -> int:
-    """Return the number of directory entries of each segment."""
-    segment_count, stripe_bits = layout
-    if not 0 <= stripe_bits <= MAX_STRIPE_BITS:
-        raise ValueError(f"{stripe_bits=} is out of range")
-    if not (0 <= feature_count <= MAX_FEATURE_COUNT and 0 < segment_count <= MAX_SEGMENT_COUNT):
-        raise ValueError(f"{feature_count=} or {segment_count=} is out of range")
-    return max(1, math.ceil(feature_count / (segment_count * KEYS_PER_ENTRY)))
+def _get_rank_ranges(words: Words) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    starts = (words >> 32).astype(np.int64)
+    return starts, starts + np.bitwise_count(words.astype(np.uint32))
 
 
-def pack_bits(indices: Integers) -> tuple[Integers, Bitmaps]:
-    """Return the indices and the values of the nonzero 32-bit words of a set. indices ascend."""
-    word_indices = indices >> 5
-    is_first = np.ones(len(indices), bool)
-    is_first[1:] = word_indices[1:] != word_indices[:-1]
-    starts = np.flatnonzero(is_first)
-    bits = np.uint32(1) << (indices & 31).astype(np.uint32, copy=False)
-    return word_indices[starts], np.bitwise_or.reduceat(bits, starts)
+def _gather_ranges(array: NDArray[Any], starts: Integers, stops: Integers) -> NDArray[Any]:
+    """Return the concatenated ranges, as a view if they are adjacent."""
+    gaps = np.flatnonzero(starts[1:] != stops[:-1])
+    if not len(gaps):
+        return array[starts[:1].sum() : stops[-1:].sum()]
+    starts, stops = starts[np.append(0, gaps + 1)], stops[np.append(gaps, -1)]
+    ends = (stops - starts).cumsum()
+    if ends[-1] < _MIN_SLICE_LENGTH * len(starts):
+        indices: Integers = (stops - ends).repeat(stops - starts) + np.arange(ends[-1])
+        return array.take(indices)
+    return np.concatenate([array[item] for item in map(slice, starts.tolist(), stops.tolist())])
 
 
-def list_bits(word_indices: Integers, words: Bitmaps) -> Integers:
-    """The inverse of pack_bits."""
-    is_used = words != 0
-    bits = np.unpackbits(words[is_used].view(np.uint8), bitorder="little")
-    indices = np.flatnonzero(bits.view(bool))
-    return np.asarray(word_indices[is_used][indices >> 5] << 5 | indices & 31)
-
-
-def _expand_items(bitmaps: Bitmaps, items: NDArray[Any], default: int) -> NDArray[Any]:
-    """Return an element for each bit: the next of items if it is set, and otherwise default."""
-    is_set = np.unpackbits(np.ascontiguousarray(bitmaps).view(np.uint8), bitorder="little")
-    expanded = np.full(len(is_set), default, items.dtype)
-    expanded[is_set.view(bool)] = items
-    return expanded
-
-
-def _add_ranks(bitmaps: Bitmaps) -> Words:
+def _add_ranks(bitmaps: Bitmaps) -> tuple[Words, int]:
+    """Also return the number of bits."""
     words, rank = np.empty(len(bitmaps), np.uint64), 0
     for start in range(0, len(bitmaps), BATCH_SIZE):
         batch = bitmaps[start : start + BATCH_SIZE]
         counts = np.bitwise_count(batch)
         ends = counts.cumsum(dtype=np.uint64) + rank
-        words[start : start + BATCH_SIZE], rank = ends - counts << 32 | batch, ends[-1]
-    return words
+        words[start : start + BATCH_SIZE], rank = ends - counts << 32 | batch, int(ends[-1])
+    return words, rank
 
 
 def _number_exceptions(codes: Codes) -> NDArray[np.int64]:
@@ -360,9 +341,6 @@ def _number_exceptions(codes: Codes) -> NDArray[np.int64]:
 def _take_weights(
     features: NDArray[np.uint32],
     feature_count: int,
-    segment_count: int,
-    stripe_bits: int,
-    segment_length: int,
     directory: Words,
     words: Words,
     codes: Codes,
@@ -388,11 +366,7 @@ def _take_weights(
     for start in range(0, len(features), len(keys)):
         count = min(len(keys), len(features) - start)
         for index in range(count):
-            feature = np.uint32(min(features[start + index], feature_count - 1))
-            stripe = np.uint32(feature >> stripe_bits)
-            quotient = np.int64(stripe // np.uint32(segment_count))
-            position = quotient << stripe_bits | feature & (1 << stripe_bits) - 1
-            keys[index] = (stripe - quotient * segment_count) * segment_length + position
+            keys[index] = min(features[start + index], feature_count - 1)
         for index in range(count):
             loaded[index] = directory[keys[index] >> 10]
         for index in range(count):

@@ -14,20 +14,20 @@ MANTISSA_BITS, EXPONENT_BIAS = 9, 40
 # The exponent 63 is not used, so the codes from this one on are free.
 ESCAPE_CODE = 0xFE00
 UNUSED_CODE = 0x7FFF
-_EXPONENT_OFFSET = (1023 - EXPONENT_BIAS) << MANTISSA_BITS
-_OMITTED_BITS = 52 - MANTISSA_BITS
-_MAGNITUDES = ((np.arange(2**15) + _EXPONENT_OFFSET) << _OMITTED_BITS).view(np.float64)
+EXPONENT_OFFSET = (1023 - EXPONENT_BIAS) << MANTISSA_BITS
+OMITTED_BITS = 52 - MANTISSA_BITS
+_MAGNITUDES = ((np.arange(2**15) + EXPONENT_OFFSET) << OMITTED_BITS).view(np.float64)
 CODE_VALUES: Floats = np.concatenate([_MAGNITUDES, -_MAGNITUDES])
 
 
 def encode_values(values: Floats) -> tuple[Codes, Floats]:
     """Return the codes and the exceptions."""
     bits = values.view(np.uint64)
-    upper = (bits >> _OMITTED_BITS).astype(np.uint32)
+    upper = (bits >> OMITTED_BITS).astype(np.uint32)
     magnitudes = upper & 2**20 - 1
-    magnitudes -= _EXPONENT_OFFSET
+    magnitudes -= EXPONENT_OFFSET
     codes = magnitudes.astype(np.uint16) | np.signbit(values) * np.uint16(2**15)
-    is_exception = (magnitudes >= ESCAPE_CODE - 2**15) | (bits << 64 - _OMITTED_BITS != 0)
+    is_exception = (magnitudes >= ESCAPE_CODE - 2**15) | (bits << 64 - OMITTED_BITS != 0)
     indices = np.flatnonzero(is_exception)
     codes[indices] = ESCAPE_CODE
     return codes, values[indices]

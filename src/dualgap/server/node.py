@@ -17,6 +17,7 @@ from dualgap.runtime.concurrency import gather_results
 from dualgap.server.job_shards import JobShards
 from dualgap.server.model_files import ModelFiles
 from dualgap.server.shard_host import ShardHost
+from dualgap.server.weight_change_service import WeightChangeService
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.disk import Disk
 from dualgap.training.messages import (
@@ -52,6 +53,7 @@ class Server:
             self._link.read_known_records,
         )
         self.model_files = ModelFiles(self._link)
+        self._weight_changes = WeightChangeService(context, self.blobs)
         self._verified = asyncio.Event()
         self._shards = JobShards(context, self._link)
         shard_handlers: dict[Any, _Handler] = {

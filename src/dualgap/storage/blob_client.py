@@ -1,6 +1,7 @@
 """Replicated, verified reads and writes of blobs."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
@@ -15,7 +16,7 @@ from dualgap.storage.quorum_write import QuorumWrite, compute_size_factor
 from dualgap.storage.range_stream import create_whole_range
 from dualgap.storage.records import EncodedRecord, Record, decode_record
 from dualgap.storage.server_health import HedgeTimer, ServerHealth
-from dualgap.transport.calls import Network
+from dualgap.transport.calls import Network, Reply, Request
 
 __all__ = ["BlobClient", "BlobRange"]
 
@@ -94,11 +95,28 @@ class BlobClient:
         (content,) = await self.get_ranges([create_whole_range(digest)], timeout)
         return content
 
+    async def get_balanced_blob(
+        self, digest: Digest, timeout: float, read_counts: Counter[str]
+    ) -> Buffer:
+        """Like get_blob. Calls that share read_counts load all servers about equally."""
+        (content,) = await self.get_ranges([create_whole_range(digest)], timeout, read_counts)
+        return content
+
+    async def call_any_server(self, request: Request[Reply], index: int, timeout: float) -> Reply:
+        """Call the live server with this index, modulo their number, unless it is suspected."""
+        self._health.probe_suspects(self.server_set.servers)
+        servers = [server for server in self.server_set.servers if server.is_live]
+        if not (servers and self._health.is_responsive(server := servers[index % len(servers)])):
+            raise UnavailableError(f"the server with {index=} does not answer")
+        return await self._health.call_server(server.address, request, timeout)
+
     async def get_record(self, digest: Digest, record_type: type[Record], timeout: float) -> Record:
         return decode_record(await self.get_blob(digest, timeout), record_type)
 
-    async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:
-        return await self._create_read(timeout).read_ranges(ranges)
+    async def get_ranges(
+        self, ranges: Sequence[BlobRange], timeout: float, read_counts: Counter[str] | None = None
+    ) -> list[Buffer]:
+        return await self._create_read(timeout, read_counts).read_ranges(ranges)
 
     async def get_available_blobs(
         self, digests: Sequence[Digest], timeout: float
@@ -107,6 +125,6 @@ class BlobClient:
         ranges = list(map(create_whole_range, digests))
         return await self._create_read(timeout).read_available_ranges(ranges)
 
-    def _create_read(self, timeout: float) -> HedgedRead:
+    def _create_read(self, timeout: float, read_counts: Counter[str] | None = None) -> HedgedRead:
         self._health.probe_suspects(self.server_set.servers)
-        return HedgedRead(self._health, self._read_timer, self.server_set, timeout)
+        return HedgedRead(self._health, self._read_timer, self.server_set, timeout, read_counts)

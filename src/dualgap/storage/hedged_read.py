@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from dualgap.errors import MissingBlobError, UnavailableError
@@ -53,11 +54,19 @@ class HedgedRead:
 
     The ranges that a server fails to deliver, or on which it makes no progress for a hedge delay,
     are read recursively with that server's address added to `excluded`.
+
+    With read_counts, which it updates, it prefers the replica whose address has the lowest count.
     """
 
     def __init__(
-        self, health: ServerHealth, timer: HedgeTimer, server_set: ServerSet, timeout: float
+        self,
+        health: ServerHealth,
+        timer: HedgeTimer,
+        server_set: ServerSet,
+        timeout: float,
+        read_counts: Counter[str] | None = None,
     ) -> None:
+        self._read_counts = read_counts
         self._health = health
         self._timer = timer
         self._server_set = server_set
@@ -101,7 +110,11 @@ class HedgedRead:
         if blob not in self._candidates:
             # The extra candidate is where a write goes when it skips a preferred server.
             ranked = rank_servers(self._server_set.servers, blob)
-            self._candidates[blob] = select_servers(ranked, self._server_set.replica_count + 1)
+            count, counts = self._server_set.replica_count, self._read_counts
+            self._candidates[blob] = servers = select_servers(ranked, count + 1)
+            if counts is not None and servers:
+                servers[:count] = sorted(servers[:count], key=lambda server: counts[server.address])
+                counts[servers[0].address] += 1
         servers = [server for server in self._candidates[blob] if server.address not in excluded]
         return max(servers, key=self._health.is_responsive).address if servers else None
 

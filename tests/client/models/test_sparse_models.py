@@ -74,10 +74,10 @@ class StoredWeights:
 
     def __init__(self, memory_byte_count=None, idle_count=0):
         self.contents, self.read_count = {}, 0
-        blobs = SimpleNamespace(get_blob=self.get_blob)
+        blobs = SimpleNamespace(get_balanced_blob=self.get_blob)
         self.cache = ModelCache(blobs, memory_byte_count, 1.0, idle_count)
 
-    async def get_blob(self, digest, timeout):
+    async def get_blob(self, digest, timeout, read_counts):
         self.read_count += 1
         await asyncio.sleep(0)
         return self.contents[digest]
@@ -109,7 +109,7 @@ FEATURES = np.arange(0, 3000, 7)
     ids=["shards", "shards of 0.1.0", "ranges", "single weights"],
 )
 def test_parts_of_every_release_are_read(monkeypatch, parts):
-    monkeypatch.setattr("dualgap.storage.weights.BATCH_SIZE", 5)
+    monkeypatch.setattr("dualgap.model.weight_parts.BATCH_SIZE", 5)
     stored = StoredWeights()
     weights = asyncio.run(stored.read_weights(stored.add_index(parts), np.arange(3000)))
     assert weights == [feature + 0.1 if feature % 7 == 0 else 0 for feature in range(3000)]
@@ -124,7 +124,7 @@ def test_striped_parts_are_read_with_their_extra_weights():
 
 @pytest.mark.parametrize("batch_size", [1, 100])
 def test_extra_weights_override_the_parts(monkeypatch, batch_size):
-    monkeypatch.setattr("dualgap.storage.weights.BATCH_SIZE", batch_size)
+    monkeypatch.setattr("dualgap.model.weight_parts.BATCH_SIZE", batch_size)
     stored = StoredWeights()
     index = stored.add_index([np.array([2, 4]), np.array([3])], ((4, 0.0), (1, 5.0), (3, 6.0)))
     assert asyncio.run(stored.read_weights(index, np.arange(6))) == [0, 5, 2.1, 6, 0, 0]

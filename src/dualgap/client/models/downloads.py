@@ -1,18 +1,23 @@
 """Downloads the stored weights or the partition list of a version directly from the servers."""
 
 from dualgap.checkpoints.stored_models import read_model, reject_retained_version
+from dualgap.checkpoints.weight_loader import BaseWeights
 from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, UnavailableError
 from dualgap.model.linear_model import Model
 from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.records import Dataset, Partition, Version
 from dualgap.runtime.fork_locks import delay_forks
+from dualgap.runtime.parallel import count_cores
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.storage.placement import GetServerSet
 
+# More threads would decode faster than a network delivers.
+MAX_THREAD_COUNT = 8
+
 
 async def download_model(
-    connection: Connection, model: str, selector: str
+    connection: Connection, model: str, selector: str, base: BaseWeights | None = None
 ) -> tuple[Version, Model]:
     """Return a version and its verified model. This needs no leader.
 
@@ -20,11 +25,13 @@ async def download_model(
     removed, and raises the error of a version that does not exist.
     """
 
+    thread_count = min(count_cores(), MAX_THREAD_COUNT)
+
     async def attempt_download() -> tuple[Version, Model]:
         version = await connection.send_read(GetVersion(model, selector))
         connection.blobs.server_set = await connection.send_read(GetServerSet())
         try:
-            return version, await read_model(connection.blobs, version)
+            return version, await read_model(connection.blobs, version, base, thread_count)
         except CollectedError as error:
             request = ListVersions(model, unreadable_version=version.version)
             reject_retained_version(version, await connection.send_read(request))

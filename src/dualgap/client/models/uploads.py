@@ -6,8 +6,8 @@ from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
 from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError
 from dualgap.model.linear_model import Model
-from dualgap.model.sparse_weights import Integers
 from dualgap.model.weight_codes import Floats
+from dualgap.model.weight_parts import Integers
 from dualgap.protocol.api import IMPORT_LEASE_SECONDS, AddVersion
 from dualgap.protocol.records import Version
 from dualgap.protocol.validation import validate_name

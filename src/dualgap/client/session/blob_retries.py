@@ -1,6 +1,7 @@
 """Applies a client's retry_timeout to its transfers of blobs."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
@@ -48,12 +49,16 @@ class RetryingBlobClient(BlobClient):
         put = partial(super().send_put, request, timeout)
         return await self._retry_transfer(put, timeout)
 
-    async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:
+    async def get_ranges(
+        self, ranges: Sequence[BlobRange], timeout: float, read_counts: Counter[str] | None = None
+    ) -> list[Buffer]:
         """Times out after an interval of timeout seconds in which no slow transfer progresses.
 
         The replies to fast reads do not count, because this read cannot be queued behind them.
         """
-        read_ranges = partial(super().get_ranges, ranges, SLOW_READ_TIMEOUT_FACTOR * timeout)
+        read_ranges = partial(
+            super().get_ranges, ranges, SLOW_READ_TIMEOUT_FACTOR * timeout, read_counts
+        )
 
         async def read_until_stalled() -> list[Buffer]:
             with TaskSet() as tasks:

@@ -1,0 +1,49 @@
+# Delivering a billion weights to 100 readers
+
+## The problem
+
+Readers must have a refresh within 4 s and a cold model within 15 s. A reader decoded 40 to 50 ns per weight in NumPy, and 100 whole downloads
+take 6 s of the links of 128 servers. With a part's first replica as its only source, the busiest of them has about twice the mean (computed).
+
+The figures are ns of CPU per weight on a Zen 4 virtual machine at a load average of 10 to 40, and vary by 30%. The weights are consecutive versions
+of 4.1e6 generated log rows with 2^19 features, repeated to fill parts of 2^20 features.
+
+## What changes in a refresh
+
+99% of the features have a weight, and **47% to 50% of them change** in an hour. The entropy of the differences is 2.5 to 2.8 bits, where the design had
+measured 1.8 to 2.0. 99.7% are an int8 times one power of two. Only 90% to 94% fit four bits, so nibbles were not built.
+
+## Decisions
+
+| Decision | Alternative | Why |
+|---|---|---|
+| The stored parts keep their format | The arrays of `.sparse` | Readers of 0.3.0 load them, and a cold load has time for them |
+| A stripe is one directory entry, with the absolute rank of its words | One segment of keys for each shard | Parts are appended in any order, by any thread. A lookup has no division, the `.sparse` file no segments, and the loader does not guess an order |
+| **Servers compute the changes on request**, and cache them | A stored `WeightChanges` that the shards write | No stored format, garbage collection or work in a round. It also serves a reader that skipped a version, and any server can answer, so the links are loaded evenly |
+| A step for every feature of a stripe, in float32 between 16-bit codes | Sparse differences; float64 values | Expanding, adding and packing are vector loops. Whatever float32 does not reproduce is a literal. A model with under a quarter of its features is read whole |
+| A checksum of each resulting part | | Any mismatch, error or 2 s of silence falls back to the stored part |
+| Whole parts come from the replica with the fewest reads so far | The first replica | 64 parts on 8 servers: at most 9 on one |
+| 8 parts in flight, growing to 128 | Always 8 | Otherwise all readers wait for the same few servers. The growth lets the hedge delay follow. Not measured alone |
+| NumPy below 2^23 weights | Kernels always | Importing Numba takes 0.3 s and its first compilation 7 s |
+
+Shards of earlier releases interleave within a stripe. They are merged by a sort, with 12 temporary bytes per weight.
+
+## Measurements
+
+| Stage, alone on one thread | First load | Refresh |
+|---|---|---|
+| zstd | 5.2 | 0.9 |
+| Kernel | 4.3 | 1.3; 2.0 with float64 values |
+| Finding the old part, ranks, checksum and the copy | 0.7 | 1.2 |
+| **The whole load, on three threads** | **13 to 14** | **5 to 6** |
+| Bytes | 1.06 | 0.39 |
+
+A server needs 32 ns per weight for the changes, which is 0.26 core-seconds for each of 128 servers. The roofline of 2 ns is missed by a factor of 3 for
+a refresh. For a first load, zstd alone exceeds it: two planes of the stored values have many short matches, and take 1.6 ns each.
+
+- **Page faults were the largest cost, twice.** glibc returned each part's temporary arrays to the kernel, which took 7 ns. Freeing one block of 32 MB
+  raises its thresholds, and leaves 0.6 ns. Memory that the virtual machine has never touched costs another 5 ns, against 0.4 otherwise. While the copy
+  held the builder's lock, two cores were therefore no faster than one. Keeping the previous buffer for the next refresh would avoid it, but would double a reader's idle memory.
+- Wrong guess: that the kernels were not vectorized. Explicit 32-bit types, skipping empty planes and a packing loop without a branch for each bit each gained under 10%.
+- A zstd hash table of 2^6 entries instead of 2^10 makes the steps 4.5% smaller at the same speed. It was not worth a second compressor.
+- Writing `.sparse` now gathers the stripes in order, twice because of the checksum, and takes 11 ns per weight with the disk.

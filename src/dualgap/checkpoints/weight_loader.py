@@ -1,0 +1,202 @@
+"""Downloads and decodes the parts of a model concurrently. Readers import this without Numba."""
+
+import asyncio
+import contextlib
+import functools
+import importlib
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+
+from dualgap.errors import DualgapError, FormatVersionError
+from dualgap.model.sparse_weights import (
+    SharedStripeError,
+    SparseWeights,
+    WeightBuilder,
+    convert_batches,
+)
+from dualgap.model.weight_parts import (
+    STRIPE_BITS,
+    Batch,
+    FeatureOrderError,
+    WeightPart,
+    encode_part,
+    merge_batches,
+    override_weights,
+)
+from dualgap.runtime.concurrency import gather_results, run_blocking
+from dualgap.runtime.fork_locks import delay_forks
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.weights import (
+    MAX_FEATURES_PER_CHANGED_WEIGHT,
+    GetWeightChanges,
+    WeightChanges,
+    WeightIndex,
+    count_stored_weights,
+    decode_weight_part,
+)
+
+logger = logging.getLogger(__name__)
+Result = TypeVar("Result")
+
+READ_TIMEOUT = 120.0
+# After this time without a byte from a server, its parts are read whole from their replicas.
+CHANGES_TIMEOUT = 2.0
+# The number of parts in flight grows by one with each, so that the hedge delay can follow it. With
+# a low limit, all readers of a new version would wait for the same few servers.
+MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 8, 128
+DEFAULT_THREAD_COUNT = 4
+# NumPy decodes this many weights in the time that importing Numba takes.
+MIN_KERNEL_WEIGHT_COUNT = 2**23
+
+
+class BaseWeights(NamedTuple):
+    """Weights that a reader already has, and the digest of their WeightIndex."""
+
+    digest: Digest
+    weights: SparseWeights
+
+
+class WeightLoader:
+    """One load. reserve_memory receives the size so far, and raises to end the load.
+
+    derived_parts has the parts that are not stored, because their migration has not finished.
+    """
+
+    def __init__(
+        self,
+        blobs: BlobClient,
+        index: WeightIndex,
+        derived_parts: Mapping[Digest, bytes],
+        reserve_memory: Callable[[int], None] = lambda _: None,
+        thread_count: int = DEFAULT_THREAD_COUNT,
+    ) -> None:
+        self._blobs, self._index, self._derived_parts = blobs, index, derived_parts
+        self._reserve_memory = reserve_memory
+        self._threads = asyncio.Semaphore(thread_count)
+        self._read_counts = Counter[str]()
+
+    async def load_weights(
+        self, digest: Digest | None = None, base: BaseWeights | None = None
+    ) -> SparseWeights:
+        """With base and the digest of the index, download only the changes where that pays."""
+        index = self._index
+        try:
+            may_be_upload = not (index.stripe_bits or index.extra_weights)  # Its parts are ranges.
+            if index.stripe_bits >= STRIPE_BITS or len(index.parts) == 1 or may_be_upload:
+                with contextlib.suppress(SharedStripeError):
+                    return await self._load_striped_parts(digest, base)
+            return await self._merge_parts()
+        except FeatureOrderError as error:
+            raise FormatVersionError(
+                "the parts of the weights have an order that this release cannot read"
+            ) from error
+
+    async def read_part(self, part_index: int) -> Buffer:
+        digest = self._index.parts[part_index]
+        return self._derived_parts.get(digest) or await self._blobs.get_balanced_blob(
+            digest, READ_TIMEOUT, self._read_counts
+        )
+
+    async def _load_striped_parts(
+        self, digest: Digest | None, base: BaseWeights | None
+    ) -> SparseWeights:
+        index = self._index
+        builder = WeightBuilder(index.feature_count, len(index.parts))
+
+        def add_stored_part(part_index: int, content: Buffer) -> None:
+            overrides = index.get_extra_weights(part_index)
+            builder.add_part(_convert_part(content, overrides, len(index.parts)))
+
+        def add_changed_part(weights: SparseWeights, changes: WeightChanges) -> bool:
+            part = import_weight_changes().apply_changes(weights, changes)
+            if part is None:
+                logger.warning("weight_changes_rejected weights=%s", digest)
+            else:
+                builder.add_part(part)
+            return part is not None
+
+        async def load_part(part_index: int) -> None:
+            is_added = False
+            if digest and base and _is_suitable_base(base.weights, index):
+                request = GetWeightChanges(base.digest, digest, part_index)
+                if changes := await self._read_changes(request):
+                    is_added = await self._run_in_thread(add_changed_part, base.weights, changes)
+            if not is_added:
+                content = await self.read_part(part_index)
+                await self._run_in_thread(add_stored_part, part_index, content)
+            self._reserve_memory(builder.byte_count)
+
+        await self._map_parts(load_part)
+        return await run_blocking(builder.create_weights)
+
+    async def _read_changes(self, request: GetWeightChanges) -> WeightChanges | None:
+        try:
+            return await self._blobs.call_any_server(request, request.part_index, CHANGES_TIMEOUT)
+        except DualgapError:  # The whole part remains readable, or has a more specific error.
+            return None
+
+    async def _merge_parts(self) -> SparseWeights:
+        """For the shards of tiny models and of earlier releases, which share stripes."""
+        byte_count = 0
+
+        def decode_part(content: Buffer) -> Batch:
+            features, values = decode_weight_part(content)
+            is_kept = np.isin(features, overrides[0], invert=True, kind="sort")
+            return features[is_kept].astype(np.uint32), values[is_kept]
+
+        async def load_part(part_index: int) -> Batch:
+            nonlocal byte_count
+            batch = await self._run_in_thread(decode_part, await self.read_part(part_index))
+            byte_count += batch[0].nbytes + batch[1].nbytes
+            self._reserve_memory(byte_count)
+            return batch
+
+        overrides = self._index.get_extra_weights()
+        extras = override_weights((np.zeros(0, np.uint32), np.zeros(0)), overrides)
+        batches = merge_batches([*await self._map_parts(load_part), extras])
+        return await run_blocking(convert_batches, self._index.feature_count, batches)
+
+    async def _map_parts(self, load_part: Callable[[int], Awaitable[Result]]) -> list[Result]:
+        window = asyncio.Semaphore(MIN_WINDOW_SIZE)
+
+        async def load_in_window(part_index: int) -> Result:
+            await window.acquire()
+            result = await load_part(part_index)
+            for _ in range(1 + (part_index < MAX_WINDOW_SIZE - MIN_WINDOW_SIZE)):
+                window.release()
+            return result
+
+        return await gather_results(map(load_in_window, range(len(self._index.parts))))
+
+    async def _run_in_thread(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        async with self._threads:
+            return await run_blocking(partial(function, *arguments))
+
+
+@functools.cache
+def import_weight_changes() -> Any:
+    with delay_forks():
+        module = importlib.import_module("dualgap.storage.weight_changes")
+        module.load_weight_kernels()
+    # Once glibc has unmapped a block, it reuses smaller ones. Page faults in the temporary arrays
+    # of each part would otherwise take two thirds as long as decoding it.
+    np.empty(2**25 - 2**16, np.uint8)
+    return module
+
+
+def _is_suitable_base(weights: SparseWeights, index: WeightIndex) -> bool:
+    min_count = max(MIN_KERNEL_WEIGHT_COUNT, index.feature_count // MAX_FEATURES_PER_CHANGED_WEIGHT)
+    return index.stripe_bits >= STRIPE_BITS and weights.nonzero_count >= min_count
+
+
+def _convert_part(content: Buffer, overrides: Batch, part_count: int) -> WeightPart:
+    if part_count * count_stored_weights(content) < MIN_KERNEL_WEIGHT_COUNT:
+        return encode_part(*override_weights(decode_weight_part(content), overrides))
+    part: WeightPart = import_weight_changes().convert_stored_part(content, overrides)
+    return part

@@ -1,0 +1,111 @@
+"""The weights of some stripes, as bitmaps and codes. Readers import this module without Numba.
+
+A stripe has 32 words, and a word has 32 adjacent features. A word is listed only if one of its
+features has a weight, and a stripe only if it has such a word.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.model.weight_codes import CODE_VALUES, ESCAPE_CODE, Codes, Floats, encode_values
+
+Integers = NDArray[np.integer[Any]]
+Bitmaps = NDArray[np.uint32]
+# Ascending features, and their weights.
+Batch = tuple[Integers, Floats]
+
+STRIPE_BITS = 10
+STRIPE_LENGTH = 1 << STRIPE_BITS
+# Temporary arrays have about this many weights.
+BATCH_SIZE = 2**20
+
+
+class FeatureOrderError(ValueError):
+    pass
+
+
+class WeightPart(NamedTuple):
+    """All weights of the ascending stripes. directory has a bitmap of words for each of them."""
+
+    stripes: Integers
+    directory: Bitmaps
+    words: Bitmaps
+    codes: Codes
+    exceptions: Floats
+
+
+def encode_part(features: Integers, values: Floats) -> WeightPart:
+    if (features[1:] <= features[:-1]).any():
+        raise FeatureOrderError("the indices do not ascend")
+    word_indices, words = pack_bits(features.astype(np.uint32, copy=False))
+    return WeightPart(
+        *pack_bits(word_indices), words, *encode_values(np.asarray(values, np.float64))
+    )
+
+
+def decode_part(part: WeightPart) -> Batch:
+    values = CODE_VALUES.take(part.codes)
+    values[np.flatnonzero(part.codes >= ESCAPE_CODE)] = part.exceptions
+    word_indices = list_bits(part.stripes.astype(np.int64), part.directory)
+    return list_bits(word_indices, part.words), values
+
+
+def align_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
+    """Move the last stripe of each batch to the next one, so that no stripe is split."""
+    rest: Batch = np.zeros(0, np.int64), np.zeros(0)
+    for batch in batches:
+        features, values = np.concatenate([rest[0], batch[0]]), np.concatenate([rest[1], batch[1]])
+        if (features[1:] <= features[:-1]).any():
+            raise FeatureOrderError("the indices do not ascend")
+        count = features.searchsorted(features[-1:].sum() & -STRIPE_LENGTH)
+        yield features[:count], values[:count]
+        rest = features[count:], values[count:]
+    yield rest
+
+
+def merge_batches(batches: Sequence[Batch]) -> Iterator[Batch]:
+    """Yield the weights of batches whose features interleave, in ascending order."""
+    step = max(1, BATCH_SIZE // len(batches))
+    limits = max((features for features, _ in batches), key=len)[step::step]
+    bounds = [[0, *features.searchsorted(limits), len(features)] for features, _ in batches]
+    for ranges in zip(*map(pairwise, bounds), strict=True):
+        pieces = [(batch, slice(*pair)) for batch, pair in zip(batches, ranges, strict=True)]
+        features = np.concatenate([batch[0][piece] for batch, piece in pieces])
+        order = features.argsort()
+        yield features[order], np.concatenate([batch[1][piece] for batch, piece in pieces])[order]
+
+
+def override_weights(batch: Batch, overrides: Batch) -> Batch:
+    """Set the weights of the features of overrides. The value +0.0 removes a feature."""
+    if not len(overrides[0]):
+        return batch
+    starts, stops = (batch[0].searchsorted(overrides[0], side) for side in ("left", "right"))
+    features, values = (np.delete(array, starts[starts < stops]) for array in batch)
+    is_nonzero = overrides[1].view(np.uint64) != 0
+    indices = features.searchsorted(overrides[0][is_nonzero])
+    return (
+        np.insert(features, indices, overrides[0][is_nonzero]),
+        np.insert(values, indices, overrides[1][is_nonzero]),
+    )
+
+
+def pack_bits(indices: Integers) -> tuple[Integers, Bitmaps]:
+    """Return the indices and the values of the nonzero 32-bit words of a set. indices ascend."""
+    word_indices = indices >> 5
+    is_first = np.ones(len(indices), bool)
+    is_first[1:] = word_indices[1:] != word_indices[:-1]
+    starts = np.flatnonzero(is_first)
+    bits = np.uint32(1) << (indices & 31).astype(np.uint32, copy=False)
+    return word_indices[starts], np.bitwise_or.reduceat(bits, starts)
+
+
+def list_bits(word_indices: Integers, words: Bitmaps) -> Integers:
+    """The inverse of pack_bits."""
+    is_used = words != 0
+    bits = np.unpackbits(words[is_used].view(np.uint8), bitorder="little")
+    indices = np.flatnonzero(bits.view(bool))
+    return np.asarray(word_indices[is_used][indices >> 5] << 5 | indices & 31)
