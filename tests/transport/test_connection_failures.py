@@ -21,7 +21,14 @@ from dualgap.transport.calls import Router
 from dualgap.transport.http import create_application, run_application
 from dualgap.transport.listener import bind_socket, open_listener
 from dualgap.transport.tls import load_tls
-from tests.transport.echo_service import TIMEOUT, Echo, open_network, open_service, run_on_uvloop
+from tests.transport.echo_service import (
+    TIMEOUT,
+    AwaitRelease,
+    Echo,
+    open_network,
+    open_service,
+    run_on_uvloop,
+)
 
 
 def test_reset_before_the_handshake_logs_nothing(tmp_path, monkeypatch, caplog):
@@ -96,3 +103,24 @@ def test_client_raises_its_soft_descriptor_limit():
         assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] == limits[1]
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@run_on_uvloop
+async def test_closed_network_opens_no_connection():
+    """A hedged read fails over when its node exits. Its new call would outlive the event loop,
+    and cancelling it would then write to a closed transport.
+    """
+
+    async def call_replicas():
+        with contextlib.suppress(UnavailableError):
+            await network.call(service.address, AwaitRelease(), TIMEOUT)
+        await network.open_connection(service.address, TIMEOUT)
+        await network.call(service.address, Echo(b"1"), TIMEOUT)
+
+    async with open_service() as service, open_network() as network:
+        read = asyncio.create_task(call_replicas())
+        await service.started.wait()
+        await network.close()
+        with pytest.raises(UnavailableError, match="the network was closed"):
+            await read
+        assert not service.echoed_sizes

@@ -182,12 +182,15 @@ class TcpNetwork(Endpoint):
         self._stalled_connections: list[_OutgoingConnection] = []
         self._local_routers: dict[str, Router] = {}
         self._local_tasks = TaskSet()
+        self._is_closed = False
 
     def add_local_router(self, address: str, router: Router) -> None:
         """Serve this network's own calls to address from router, without a socket."""
         self._local_routers[address] = router
 
     async def call(self, address: str, request: Request[Reply], timeout: float) -> Reply:
+        if self._is_closed:
+            raise UnavailableError("the network was closed")
         if router := self._local_routers.get(address):
             response = await self._call_local_router(router, request, timeout)
         else:
@@ -202,7 +205,7 @@ class TcpNetwork(Endpoint):
 
     async def open_connection(self, address: str, timeout: float) -> None:
         """Connect ahead of the first call. Return after success, failure or timeout."""
-        if address not in self._local_routers:
+        if address not in self._local_routers and not self._is_closed:
             connection = self._get_connection(address)
             connection.send_ping()  # A listener closes a connection that stays silent.
             await asyncio.wait([connection.connect_task], timeout=timeout)
@@ -227,7 +230,8 @@ class TcpNetwork(Endpoint):
         return task.result() if task.done() and not task.cancelled() else None
 
     async def close(self) -> None:
-        """Close every connection. Pending calls raise UnavailableError."""
+        """Close every connection. Pending and later calls raise UnavailableError."""
+        self._is_closed = True
         connections = [*self._connections.values(), *self._stalled_connections]
         self._connections, self._stalled_connections = {}, []
         tasks = [connection.connect_task for connection in connections]
