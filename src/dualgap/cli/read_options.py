@@ -59,7 +59,8 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
     tables.add_argument(
         "--label-column",
         metavar="COLUMN",
-        help="default: the column named label, or the first column of a file without a header",
+        help="default: the column named label, or the first column of a file without a header. "
+        "With a dataset, it may be one of --extra-label-columns",
     )
     tables.add_argument("--weight-column", metavar="COLUMN", help="row weights (default: 1)")
     tables.add_argument(
@@ -139,6 +140,25 @@ def add_input_arguments(parser: argparse.ArgumentParser) -> None:
     add_read_arguments(parser)
 
 
+def add_extra_column_arguments(parser: argparse.ArgumentParser) -> None:
+    for option, description in (
+        ("--extra-label-columns", "other labels, for train --label-column; they are no features"),
+        ("--attribute-columns", "store these columns' values, for --where and --group-by"),
+    ):
+        parser.add_argument(
+            option, metavar="COLUMNS", type=_split_columns, action="extend", help=description
+        )
+
+
+def add_where_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--where",
+        action="append",
+        metavar="COLUMN=VALUE[,VALUE...]",
+        help="use only the rows that have one of these values in an attribute column; repeatable",
+    )
+
+
 def get_read_options(arguments: argparse.Namespace) -> ReadOptions:
     """The destination of each option is a field of ReadOptions."""
     stated = {name: value for name, value in vars(arguments).items() if value is not None}
@@ -148,13 +168,13 @@ def get_read_options(arguments: argparse.Namespace) -> ReadOptions:
         raise InvalidInputError(str(error)) from None
 
 
-def reject_file_options(arguments: argparse.Namespace, allowed_name: str | None = None) -> None:
+def reject_file_options(arguments: argparse.Namespace, *allowed_names: str) -> None:
     """Refuse options that would have no effect, because a dataset's rows are already parsed."""
     options = msgspec.structs.asdict(get_read_options(arguments))
     names = [name for name, value in options.items() if value != getattr(ReadOptions(), name)]
     if arguments.negative_sampling_rate != 1:
         names.append("negative_sampling_rate")
-    if rejected := [name for name in names if name != allowed_name]:
+    if rejected := [name for name in names if name not in allowed_names]:
         raise InvalidInputError(
             f"{', '.join(rejected)} applies only to FILE arguments; "
             "for a dataset, pass it to `dualgap import`"

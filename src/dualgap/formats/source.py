@@ -22,7 +22,10 @@ from dualgap.schema.specification import (
     StatedRoles,
 )
 
-LABEL_OPTIONS = ("label_column", "weight_column", "offset_column", "time_column", "time_resolution")
+LABEL_OPTIONS = (
+    *("label_column", "weight_column", "offset_column", "time_column", "time_resolution"),
+    *("extra_label_columns", "attribute_columns"),
+)
 HASHING_OPTIONS = (
     "feature_columns",
     "numeric_columns",

@@ -27,8 +27,8 @@ from dualgap.formats.tables.arrow_types import (
 )
 from dualgap.formats.tables.cells import convert_numbers, convert_required_numbers
 from dualgap.formats.tables.columns import resolve_offset_column
-from dualgap.formats.tables.table_schema import TableSchema
-from dualgap.formats.tables.table_source import encode_groups
+from dualgap.formats.tables.extra_columns import add_extra_columns, encode_groups, resolve_extra_columns
+from dualgap.formats.tables.table_schema import TableSchema, strip_leading_zeros
 from dualgap.formats.tables.time_columns import resolve_event_time
 from dualgap.formats.tables.times import convert_times
 from dualgap.rows.normalization import find_row
@@ -38,6 +38,7 @@ from dualgap.schema.specification import (
     DEFAULT_VECTOR_COLUMN,
     FeatureSpecification,
     TargetColumns,
+    require_separate_labels,
 )
 
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
@@ -104,6 +105,13 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         partitioned = schema.add_partition_columns(request)
         event_time = resolve_event_time(partitioned, request)
         time_columns = event_time.columns if event_time else ()
+        extra_columns = resolve_extra_columns(partitioned, request)
+        extra_names = extra_columns.list_names() if extra_columns else []
+        self._extra_directories = {
+            name: strip_leading_zeros(text)
+            for name, text in partitioned.constants.items()
+            if name in extra_names
+        }
         self._time_directories = {
             name: text for name, text in partitioned.constants.items() if name in time_columns
         }
@@ -124,8 +132,11 @@ class SparseParquetSource(ParquetSource, IndexedSource):
             offset_column=offset_column,
             target_columns=targets,
             event_time=event_time,
+            extra_columns=extra_columns,
         )
-        self.row_parameters = self._time_directories | {
+        require_separate_labels(self.specification)
+        self.row_parameters = self._extra_directories | self._time_directories
+        self.row_parameters |= {
             key: name for key, name in names.items() if name != DEFAULT_LABEL_COLUMN
         }
         if vector_column and sum(map(_is_vector, arrow_schema.types)) > 1:
@@ -133,7 +144,7 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         self.alternative_parameters = self._list_alternative_parameters()
         entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
         used = *entry_columns, *self._number_columns, self._group_column, *time_columns
-        self._used_names = [name for name in self._names if name in used]
+        self._used_names = [name for name in self._names if name in (*used, *extra_names)]
 
     def find_label_ranges(self) -> dict[str, tuple[float, float]]:
         options, ranges = self.request.options, {}
@@ -239,6 +250,10 @@ class SparseParquetSource(ParquetSource, IndexedSource):
             constants = {name: pa.repeat(text, len(lengths)) for name, text in directories.items()}
             times = convert_times({**columns, **constants}, event_time, directories, weights)
             rows = dataclasses.replace(rows, times=times)
+        constants = {
+            name: pa.repeat(text, len(lengths)) for name, text in self._extra_directories.items()
+        }
+        rows = add_extra_columns(rows, {**columns, **constants}, self.specification, weights)
         return dataclasses.replace(
             batch, rows=rows, groups=encode_groups(columns, self._group_column, weights)
         )

@@ -103,6 +103,9 @@ class PartitionPlan(msgspec.Struct, frozen=True):
     earlier_specification: FeatureSpecification | None = None
     dictionary: Digest = EMPTY_DICTIONARY.digest
 
+    def get_specification(self) -> FeatureSpecification:
+        return self.earlier_specification or self.source.specification
+
 
 def compute_identities(
     sources: Sequence[SourceDescription], negative_sampling_rate: float
@@ -119,7 +122,10 @@ def compute_identities(
         # The content digest covers the other fields as far as they decide the rows.
         complete = source.specification
         specification = FeatureSpecification(
-            complete.index_base, complete.hashing, complete.offset_column
+            complete.index_base,
+            complete.hashing,
+            complete.offset_column,
+            extra_columns=complete.extra_columns,
         )
         options = msgspec.json.encode([specification, float(negative_sampling_rate)])
         identities.append(f"{content}-{occurrences[content]}-{compute_digest(options)[:16]}")

@@ -118,6 +118,7 @@ class PartitionWriter:
         )
         put = partial(self._blobs.put_record, block_list, plan.write_sequence)
         sketch = decode_sketch(run.sketch) if run.blocks else None
+        specification = plan.get_specification()
         return Partition(
             plan.identity,
             plan.source.name,
@@ -125,9 +126,10 @@ class PartitionWriter:
             run.summary,
             max(plan.source.feature_count, run.summary.feature_count),
             plan.negative_sampling_rate,
-            row_identity=sketch.create_identity(plan.source.specification) if sketch else None,
+            row_identity=sketch.create_identity(specification) if sketch else None,
             dictionary=block_list.dictionary,
             interval_row_counts=tuple((key, item.row_count) for key, item in intervals.items()),
+            extra_columns=specification.extra_columns,
         )
 
     async def _merge_intervals(self) -> dict[int, RowSummary]:

@@ -6,9 +6,10 @@ import msgspec
 
 from dualgap.model.objective import Loss
 from dualgap.protocol.default_gap import NOMINAL_GAP
+from dualgap.rows.row_filter import RowFilter
 from dualgap.rows.row_identity import RowIdentity
 from dualgap.rows.summary import RowSummary
-from dualgap.schema.specification import FeatureSpecification
+from dualgap.schema.specification import ExtraColumns, FeatureSpecification
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.blob_messages import ProtectedWriteSequences
 from dualgap.storage.digests import Digest, compute_digest
@@ -19,12 +20,13 @@ JobState = Literal["queued", "running", "certified", "failed", "cancelled"]
 MAX_RECORDED_WORKERS = 8
 
 
-class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """An encoded block inside a segment blob."""
+class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+    """An encoded block inside a segment blob, or those of its rows that row_filter selects."""
 
     location: BlobRange
     row_count: int
     nonzero_count: int
+    row_filter: RowFilter | None = None
 
 
 class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -72,7 +74,10 @@ class Partition(msgspec.Struct, frozen=True):
     sort files naturally, gave the partition its position.
 
     dictionary is that of the block list. interval_row_counts has each interval's start and row
-    count, if the rows have times.
+    count, if the rows have times. extra_columns names the extra labels and attributes of its blocks.
+
+    A job with a selection has the selected rows of each partition under that partition's identity.
+    Its selection_key then hashes the stored block list and the RowFilter.
     """
 
     identity: str
@@ -90,6 +95,8 @@ class Partition(msgspec.Struct, frozen=True):
     has_alphabetical_order: bool = False
     dictionary: Digest = ""
     interval_row_counts: tuple[tuple[int, int], ...] = ()
+    extra_columns: ExtraColumns | msgspec.UnsetType = msgspec.UNSET
+    selection_key: Digest | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def workers(self) -> tuple[str, ...] | None:
@@ -137,7 +144,8 @@ class Dataset(msgspec.Struct, frozen=True):
         earlier, old, new = self.earlier_specifications, self.specification.hashing, merged.hashing
         digests = dict.fromkeys(part.options_digest for part in self.partitions)
         is_extended = old and new and old.list_features() != new.list_features()
-        if is_extended and merged.has_optional_columns:
+        has_new_extras = merged.extra_columns != self.specification.extra_columns
+        if (is_extended and merged.has_optional_columns) or has_new_extras:
             earlier = dict.fromkeys(digests, self.specification) | earlier
         earlier = {digest: earlier[digest] for digest in digests if digest in earlier}
         return msgspec.structs.replace(self, specification=merged, earlier_specifications=earlier)
@@ -158,6 +166,8 @@ class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     A gap of None is that of default_gap.py. half_life is a duration such as "72h", or a number of
     partitions. The paths are lists of penalties in place of l1 and l2. Defaults are not stored, so
     they must never change; in return, the previous release can read a job that uses no new option.
+
+    label_column may be an extra label. where has the allowed values of some attribute columns.
     """
 
     job_id: str
@@ -179,6 +189,8 @@ class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     l1_path: tuple[str | float, ...] = ()
     l2_path: tuple[str | float, ...] = ()
     validation_dataset: str | None = None
+    label_column: str | None = None
+    where: dict[str, tuple[str, ...]] = {}
 
 
 class Version(msgspec.Struct, frozen=True):

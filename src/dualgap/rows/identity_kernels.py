@@ -18,6 +18,7 @@ WINDOW_POWER = np.uint64(pow(int(GOLDEN_RATIO), WINDOW_RUN_COUNT, 2**64))
 ONE_BITS = np.float64(1).view(np.uint64)
 # A feature's key is its index. Other fields of a row have negative keys.
 LABEL_KEY, WEIGHT_KEY, OFFSET_KEY, TIME_KEY = -1, -2, -3, -4
+FIRST_EXTRA_KEY = -5
 
 
 @compile_inline_kernel
@@ -51,9 +52,13 @@ def hash_rows(
     weights: NDArray[np.float64],
     base_margins: NDArray[np.float64],
     time_bits: Hashes,
+    extra_bits: Hashes,
     rounded_bit_count: int,
 ) -> tuple[Hashes, Hashes]:
-    """Return the hash of each row, and that of its features alone."""
+    """Return the hash of each row, and that of its features alone.
+
+    extra_bits has a row for each extra label and attribute, in which 0 means missing.
+    """
     unit = np.uint64(1) << np.uint64(rounded_bit_count)
     half_unit, mask = unit >> np.uint64(1), ~(unit - np.uint64(1))
     row_hashes, feature_hashes = np.empty(len(labels), np.uint64), np.empty(len(labels), np.uint64)
@@ -70,6 +75,9 @@ def hash_rows(
             total += _hash_number(OFFSET_KEY, base_margins[row], 0.0)
         if len(time_bits):
             total += _hash_field(TIME_KEY, time_bits[row])
+        for field in range(len(extra_bits)):
+            if extra_bits[field, row]:
+                total += _hash_field(FIRST_EXTRA_KEY - field, extra_bits[field, row])
         row_hashes[row] = _mix_bits(total + GOLDEN_RATIO)
     return row_hashes, feature_hashes
 

@@ -38,8 +38,8 @@ ROUNDED_LOGARITHM_BIT_COUNT = 20
 class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """feature_digest omits the order, labels, weights, offsets and times of the rows.
 
-    column_digest hashes the names of the label and weight columns. head_digests hash the first
-    MIN_DISTINCT_COUNT distinct rows and the first window, as far as they exist. anchors has
+    column_digest hashes the names of the label, weight and extra columns. head_digests hash the
+    first MIN_DISTINCT_COUNT distinct rows and the first window, as far as they exist. anchors has
     little-endian 64-bit integers.
     """
 
@@ -82,6 +82,8 @@ class RowSketch:
             head_digests.insert(0, xxhash.xxh3_64_intdigest(_encode_hashes(self.first_distinct)))
         columns = specification.hashing or specification.target_columns
         names = [columns.label_column, columns.weight_column] if columns else []
+        if specification.extra_columns:
+            names += specification.extra_columns.list_names()
         return RowIdentity(
             self.digest,
             self.digest_without_last_row,
@@ -121,6 +123,7 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
     arrays += rows.valued_indices, rows.values.view(np.uint64)
     times = np.empty(0, np.int64) if rows.times is None else rows.times
     arrays += rows.labels, rows.weights, base_margins, times.view(np.uint64)
+    arrays.append(_list_extra_bits(rows))
     row_hashes, feature_hashes = kernels.hash_rows(
         *map(view_read_only, arrays), ROUNDED_LOGARITHM_BIT_COUNT if depends_on_cpu else 0
     )
@@ -138,6 +141,17 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
         *kernels.sample_windows(runs),
     )
     return sketch, digests
+
+
+def _list_extra_bits(rows: Rows) -> Hashes:
+    fields = [
+        np.where(np.isnan(labels), np.uint64(0), ~labels.view(np.uint64))
+        for labels in rows.extra_labels
+    ]
+    for values, indices in rows.attributes:
+        hashes = [xxhash.xxh3_64_intdigest(value) if value else 0 for value in values]
+        fields.append(np.array(hashes, np.uint64)[indices])
+    return np.array(fields, np.uint64).reshape(len(fields), rows.row_count)
 
 
 def merge_digests(digest: int, next_digest: int, next_row_count: int) -> int:

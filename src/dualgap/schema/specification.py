@@ -74,6 +74,16 @@ class EventTime(msgspec.Struct, frozen=True):
         return f"--time-column {','.join(self.columns)} --time-resolution {resolution}"
 
 
+class ExtraColumns(msgspec.Struct, frozen=True):
+    """The names of Rows.extra_labels and of Rows.attributes, each sorted."""
+
+    labels: tuple[str, ...] = ()
+    attributes: tuple[str, ...] = ()
+
+    def list_names(self) -> list[str]:
+        return list(dict.fromkeys([*self.labels, *self.attributes]))
+
+
 class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     """Decides the meaning of a feature index, and the column that holds base margins.
 
@@ -88,6 +98,7 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     columns are ignored, and a later import may add columns and crosses.
 
     event_time is that of all rows of a dataset. It decides no margin, so scoring ignores it.
+    The same holds for extra_columns, which a later import may add to.
     """
 
     index_base: int = 0
@@ -101,6 +112,32 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     has_backslash_escapes: bool | msgspec.UnsetType = msgspec.UNSET
     has_optional_columns: bool | msgspec.UnsetType = msgspec.UNSET
     event_time: EventTime | msgspec.UnsetType = msgspec.UNSET
+    extra_columns: ExtraColumns | msgspec.UnsetType = msgspec.UNSET
+
+    def get_label_column(self) -> str:
+        """A format without named columns counts as having the default one."""
+        columns = self.hashing or self.target_columns
+        return columns.label_column if columns else DEFAULT_LABEL_COLUMN
+
+    def select_label(self, name: str) -> "FeatureSpecification":
+        """Return that of the same files with name as their only label. Other labels are ignored."""
+        replace, extra_columns = msgspec.structs.replace, self.extra_columns or ExtraColumns()
+        selected = replace(self, extra_columns=msgspec.UNSET)
+        if hashing := self.hashing:
+            roles = self.stated_roles or StatedRoles()
+            ignored = {*roles.ignored_columns, *extra_columns.labels, hashing.label_column} - {name}
+            features = {column for names in hashing.list_features() for column in names}
+            types = self.get_column_types()
+            unused = set(extra_columns.attributes) - features
+            return replace(
+                selected,
+                hashing=replace(hashing, label_column=name),
+                stated_roles=merge_roles(replace(roles, ignored_columns=tuple(ignored))),
+                column_types=sort_column_types({key: types[key] for key in types.keys() - unused}),
+            )
+        if targets := self.target_columns:
+            return replace(selected, target_columns=replace(targets, label_column=name))
+        return selected
 
     def get_column_types(self) -> dict[str, str]:
         return dict(self.column_types or ())
@@ -152,12 +189,15 @@ class ReadOptions(msgspec.Struct, frozen=True):
     feature_columns: tuple[str, ...] = ()
     time_column: str | None = None
     time_resolution: str | None = None
+    extra_label_columns: tuple[str, ...] = ()
+    attribute_columns: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         for name in ("label_column", "weight_column", "offset_column", "time_column"):
             if (reference := getattr(self, name)) is not None:
                 msgspec.structs.force_setattr(self, name, str(reference))
-        for role in ("feature", "numeric", "categorical", "string", "ignore"):
+        roles = "feature", "numeric", "categorical", "string", "ignore", "extra_label", "attribute"
+        for role in roles:
             name = f"{role}_columns"
             msgspec.structs.force_setattr(self, name, _format_references(getattr(self, name)))
         msgspec.structs.force_setattr(self, "crosses", tuple(map(_format_references, self.crosses)))
@@ -206,8 +246,38 @@ def merge_specifications(
             has_backslash_escapes=other.has_backslash_escapes or merged.has_backslash_escapes,
             has_optional_columns=other.has_optional_columns or merged.has_optional_columns,
             event_time=merged.event_time or other.event_time,
+            extra_columns=merge_extra_columns(merged.extra_columns, other.extra_columns),
         )
+        require_separate_labels(merged)
     return merged
+
+
+def merge_extra_columns(
+    *columns: ExtraColumns | msgspec.UnsetType,
+) -> ExtraColumns | msgspec.UnsetType:
+    labels = sorted({name for item in columns if item for name in item.labels})
+    attributes = sorted({name for item in columns if item for name in item.attributes})
+    return ExtraColumns(tuple(labels), tuple(attributes)) if labels or attributes else msgspec.UNSET
+
+
+def require_separate_labels(specification: FeatureSpecification) -> None:
+    """Refuse an extra label that has another role. As a feature it would predict itself."""
+    if not specification.extra_columns:
+        return
+    targets, hashing = specification.hashing or specification.target_columns, specification.hashing
+    roles: dict[object, str] = {specification.offset_column: "the offset"}
+    if targets:
+        roles |= {targets.label_column: "the label", targets.weight_column: "the weight"}
+    if specification.event_time:
+        roles |= dict.fromkeys(specification.event_time.columns, "the time")
+    for names in hashing.list_features() if hashing else ():
+        roles |= dict.fromkeys(names, "a feature")
+    for name in specification.extra_columns.labels:
+        if name in roles:
+            raise ConflictError(
+                f"column {name!r} cannot be both an extra label and {roles[name]}; to change the "
+                "role of a stored column, import into a new dataset"
+            )
 
 
 def _adopt_columns(

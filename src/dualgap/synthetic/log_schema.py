@@ -109,7 +109,9 @@ START_TIME = datetime(2026, 1, 5, 18, tzinfo=UTC)
 HOURLY_TRAFFIC = (10, 10, 10, 10, 10, 8, 6, 4, 2, 1, 1, 1, 1, 2, 3, 4, 4, 5, 5, 6, 6, 7, 8, 8)
 IMPORT_OPTIONS = (
     "--label-column=click",
-    "--ignore-columns=conversion,event_time",
+    "--extra-label-columns=conversion",
+    "--attribute-columns=market",
+    "--ignore-columns=event_time",
     f"--numeric-columns={COUNTERS[0][0]}-{COUNTERS[-1][0]}",
     "--numeric-transform=log",
     *(f"--cross={first},{second}" for first, second in CROSSES),

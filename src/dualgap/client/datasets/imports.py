@@ -180,8 +180,11 @@ class _ImportPlanner:
         specification = merge_specifications(specifications + listed)
         require_same_targets(listed if rules.replace else specifications + listed)
 
-        known = find_known_partitions(descriptions, stored, self._options.negative_sampling_rate)
-        plans = self._plan_partitions(sources, stored)
+        # With --overwrite, a stored file is read again if its partition lacks an extra column.
+        columns = specification.extra_columns
+        kept = [part for part in stored if not rules.overwrite or part.extra_columns == columns]
+        known = find_known_partitions(descriptions, kept, self._options.negative_sampling_rate)
+        plans = self._plan_partitions(sources, kept)
         written = await self._write_partitions(stored, sources, plans)
         _limit_invalid_rows(list(written.values()), self._options.max_invalid_rows)
         await self._refuse_filtered_partitions(stored, sources, known)

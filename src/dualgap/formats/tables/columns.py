@@ -1,5 +1,6 @@
 """Decides the role of each column of a table from the options, the model and the defaults."""
 
+import dataclasses
 import re
 from collections import Counter
 from collections.abc import Sequence
@@ -9,6 +10,7 @@ import msgspec
 
 from dualgap.errors import InvalidInputError
 from dualgap.formats.source import ReadRequest
+from dualgap.formats.tables.extra_columns import resolve_extra_columns
 from dualgap.formats.tables.table_schema import TableSchema, format_names
 from dualgap.formats.tables.time_columns import resolve_event_time
 from dualgap.formats.text import quote_text
@@ -23,6 +25,7 @@ from dualgap.schema.specification import (
     ReadOptions,
     StatedRoles,
     merge_roles,
+    require_separate_labels,
 )
 
 # pandas and Dask write a row index under these names. Spreadsheets add unnamed empty columns.
@@ -59,6 +62,10 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
             f"--feature-columns does not apply to hashing version {request.hashing_version}; "
             "import into a new dataset"
         )
+    if extra_columns := resolve_extra_columns(schema, request):
+        known = request.known_specification
+        require_separate_labels(msgspec.structs.replace(known, extra_columns=extra_columns))
+        request = _ignore_extra_labels(schema, request, extra_columns.labels)
     if model_hashing:
         _require_same_layout(schema, model_hashing, request.options)
         if model_hashing.weight_column not in schema.names:
@@ -85,7 +92,9 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
         stated_roles=roles,
         has_optional_columns=request.has_optional_columns or msgspec.UNSET,
         event_time=event_time,
+        extra_columns=extra_columns,
     )
+    require_separate_labels(specification)
     used_columns = list_used_columns(specification, request.needs_labels)
     optional = schema.list_replaced_structs(request.known_specification)
     if counts.keys() & chain(*hashing.list_features()):
@@ -177,6 +186,21 @@ def list_absent_columns(
     used = set(chain(*hashing.list_features()))
     names = used.intersection([*names, *list_crossed_columns(hashing)]) if names else used
     return tuple(sorted(names.intersection(schema.absent_names)))
+
+
+def _ignore_extra_labels(
+    schema: TableSchema, request: ReadRequest, labels: Sequence[str]
+) -> ReadRequest:
+    """A stored role keeps them out of the features of later files, also those of a warm start."""
+    options = request.options
+    stated = options.numeric_columns + options.categorical_columns
+    if conflicts := sorted(schema.find_columns(stated, "a role").intersection(labels)):
+        raise InvalidInputError(f"an extra label cannot be a feature: {format_names(conflicts)}")
+    # A label or a weight among them is refused later, with a better message.
+    targets = options.label_column, options.weight_column, options.offset_column
+    present = (name for name in labels if name in schema.names and name not in targets)
+    options = msgspec.structs.replace(options, ignore_columns=(*options.ignore_columns, *present))
+    return dataclasses.replace(request, options=options)
 
 
 def _remove_time_columns(

@@ -89,6 +89,7 @@ class TableSchema:
             return self
         options, stored = request.options, request.known_specification.hashing
         references = (*options.feature_columns, *options.ignore_columns, *chain(*options.crosses))
+        references += (*options.extra_label_columns, *options.attribute_columns)
         names = {
             name
             for name in map(normalize_name, references)

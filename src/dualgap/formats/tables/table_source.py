@@ -23,6 +23,7 @@ from dualgap.formats.tables.columns import (
     list_used_columns,
     resolve_specification,
 )
+from dualgap.formats.tables.extra_columns import add_extra_columns, encode_groups
 from dualgap.formats.tables.hashing import hash_columns
 from dualgap.formats.tables.kinds import is_fractional
 from dualgap.formats.tables.table_schema import TableSchema, strip_leading_zeros
@@ -55,6 +56,10 @@ class TableSource(Source):
         self.used_names = list_used_columns(self.specification, request.needs_labels)
         if event_time := self.specification.event_time:
             self.used_names = list(dict.fromkeys([*self.used_names, *event_time.columns]))
+        if extra_columns := self.specification.extra_columns:
+            absent = set(extra_columns.list_names()).difference(schema.names)
+            self.absent_columns = tuple(sorted({*self.absent_columns, *absent}))
+            self.used_names = list(dict.fromkeys([*self.used_names, *extra_columns.list_names()]))
         self._group_column = None
         if request.group_column is not None:
             self._group_column = schema.find_column(request.group_column, "--group-by")
@@ -74,6 +79,8 @@ class TableSource(Source):
         stated = dict.fromkeys(strings, "string") | dict.fromkeys(hashing.numeric_columns, "number")
         names = {*hashing.numeric_columns, *hashing.categorical_columns}
         names.update(list_crossed_columns(hashing))
+        if extra_columns := self.specification.extra_columns:
+            names.update(extra_columns.attributes)
         types = {name: known[name] for name in names if name in known}
         if not request.model_specification and request.options.inferred_types is None:
             unknown = sorted(names.intersection(self._schema.names) - types.keys())
@@ -138,42 +145,10 @@ class TableSource(Source):
         if event_time := self.specification.event_time:
             times = convert_times(columns, event_time, self.row_parameters, weights)
             rows = dataclasses.replace(rows, times=times)
+        rows = add_extra_columns(rows, columns, self.specification, weights, has_decimal_comma)
         group_type = types.get(self._group_column or "")
         groups = encode_groups(columns, self._group_column, weights, group_type)
         cells = (columns, has_decimal_comma) if self.keeps_cells else None
         return Batch(rows, 0, row_count, groups, cells)
 
 
-def encode_groups(
-    columns: Mapping[str, Any],
-    name: str | None,
-    weights: NDArray[np.float64] | None,
-    column_type: str | None = None,
-) -> Any:
-    """Return Batch.groups, which like Batch.rows omits the rows of weight 0.
-
-    Strings and text with a fraction, such as the version 17.10, are groups as they are. In other
-    text, the spellings of one value are one group.
-    """
-    if name is None:
-        return None
-    cells = decode_cells(columns[name], name)
-    if pa.types.is_nested(cells.type):
-        raise InvalidInputError(f"--group-by needs one value per row, but {name!r} is {cells.type}")
-    if column_type != "integer" and cells.type in (pa.string(), pa.large_string()):
-        column_type = "string"
-    if column_type in ("string", "integer"):
-        encoded = encode_cells(cells, name, column_type).fill_null(b"").dictionary_encode()
-        texts, positions = encoded.dictionary.cast(pa.binary()), encoded.indices.to_numpy()
-        texts = pc.if_else(pc.equal(texts, NULL_TEXT.encode()), b"", texts).view(pa.string())
-    else:
-        distinct, positions = encode_texts(cells, name, version=2)
-        is_text = cells.type == pa.binary()
-        names = (
-            text if is_text and is_fractional(text) else format_category(text, version=2)
-            for text in distinct.to_pylist()
-        )
-        texts = pa.array(names, pa.string())
-    return pa.DictionaryArray.from_arrays(
-        positions if weights is None else positions[weights > 0], texts
-    )

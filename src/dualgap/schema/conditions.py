@@ -1,0 +1,53 @@
+"""Parses the conditions of --where."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+from dualgap.errors import InvalidInputError
+
+Conditions = dict[str, tuple[str, ...]]
+# Every round rewrites a job's options with the root.
+MAX_CONDITION_LENGTH = 65_536
+
+
+def parse_conditions(where: Any) -> Conditions:
+    """Accept "market=de,fr", a list of those, or a mapping to one value or a list of values.
+
+    The result is sorted, and has lower-case column names. Conditions on one column must all hold.
+    """
+    conditions: dict[str, set[str]] = {}
+    for name, values in _list_conditions(where):
+        texts = set(map(_format_value, values if isinstance(values, list | tuple) else [values]))
+        name = str(name).strip().lower()
+        conditions[name] = conditions.get(name, texts) & texts
+        if not conditions[name]:
+            raise InvalidInputError(
+                f"--where allows no value of column {name!r}; list all values in one condition, "
+                f"as in {name}=a,b"
+            )
+    if sum(len(text) + 1 for texts in conditions.values() for text in texts) > MAX_CONDITION_LENGTH:
+        raise InvalidInputError(f"--where exceeds the limit of {MAX_CONDITION_LENGTH} characters")
+    return {name: tuple(sorted(conditions[name])) for name in sorted(conditions)}
+
+
+def format_conditions(conditions: Conditions) -> str:
+    return " ".join(f"--where {name}={','.join(values)}" for name, values in conditions.items())
+
+
+def _list_conditions(where: Any) -> Iterable[tuple[Any, Any]]:
+    if isinstance(where, Mapping):
+        yield from where.items()
+        return
+    for text in where if isinstance(where, list | tuple) else [] if where is None else [where]:
+        if not (isinstance(text, str) and "=" in text):
+            raise InvalidInputError(f"--where {text!r} is not COLUMN=VALUE[,VALUE...]")
+        name, _, values = text.partition("=")
+        yield name, [value.strip() for value in values.split(",")]
+
+
+def _format_value(value: Any) -> str:
+    if isinstance(value, bool):
+        return str(value).lower()
+    if isinstance(value, str | int | float | None):
+        return "" if value is None else str(value)
+    raise InvalidInputError(f"--where has the value {value!r}; expected text, a number or None")
