@@ -186,7 +186,7 @@ def test_groups_match_scikit_learn(grouped_files, monkeypatch, column, chunk_row
 
 
 def test_an_identifier_column_is_refused_as_group_column(grouped_files, monkeypatch):
-    monkeypatch.setattr(evaluation, "MAX_GROUP_COUNT", 100)
+    monkeypatch.setattr("dualgap.model.group_metrics.MAX_GROUP_COUNT", 100)
     _, directory, model = grouped_files
     with pytest.raises(InvalidInputError, match="more than 100 values"):
         evaluate_files([directory], model, group_column="price")

@@ -6,7 +6,12 @@ from typing import Any
 from dualgap.cli.client_options import add_client_arguments, create_client
 from dualgap.cli.model_options import add_model_arguments, load_selected_model
 from dualgap.cli.output import print_record
-from dualgap.cli.read_options import add_input_arguments, get_read_options, reject_file_options
+from dualgap.cli.read_options import (
+    add_input_arguments,
+    add_where_argument,
+    get_read_options,
+    reject_file_options,
+)
 from dualgap.errors import InvalidInputError
 from dualgap.scoring.evaluation import evaluate_files
 
@@ -22,8 +27,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="also report the calibration in N ranges of the predicted probability",
     )
     parser.add_argument(
-        "--group-by", metavar="COLUMN", help="also report the metrics of each value in COLUMN"
+        "--group-by",
+        metavar="COLUMN",
+        help="also report the metrics of each value in COLUMN, an attribute column of a dataset",
     )
+    add_where_argument(parser)
     add_client_arguments(parser)
     add_input_arguments(parser)
 
@@ -33,18 +41,22 @@ def run_command(arguments: argparse.Namespace) -> None:
         raise InvalidInputError("pass either FILE arguments or --dataset")
     if arguments.weights and (arguments.dataset is not None or arguments.version is not None):
         raise InvalidInputError("--dataset and --version require --model in place of --weights")
-    if arguments.dataset is not None and arguments.group_by is not None:
-        raise InvalidInputError("--group-by needs FILE arguments; a dataset stores no columns")
     print_record(_compute_metrics(arguments), arguments.json)
 
 
 def _compute_metrics(arguments: argparse.Namespace) -> dict[str, Any]:
     selector = "certified" if arguments.version is None else arguments.version
     if arguments.dataset is not None:
-        reject_file_options(arguments)
+        reject_file_options(arguments, "label_column")
         with create_client(arguments) as client:
             return client.evaluate_version(
-                arguments.model, arguments.dataset, selector, arguments.calibration_bins
+                arguments.model,
+                arguments.dataset,
+                selector,
+                arguments.calibration_bins,
+                label_column=arguments.label_column,
+                where=arguments.where,
+                group_by=arguments.group_by,
             )
     model = load_selected_model(arguments)
     options = get_read_options(arguments)
@@ -55,5 +67,6 @@ def _compute_metrics(arguments: argparse.Namespace) -> dict[str, Any]:
         arguments.negative_sampling_rate,
         arguments.calibration_bins,
         arguments.group_by,
+        arguments.where,
     )
     return {"version": model.metadata.version, **metrics}

@@ -7,7 +7,11 @@ from dualgap.cli.client_options import add_client_arguments, create_client
 from dualgap.cli.dataset import describe_dataset, print_dry_run
 from dualgap.cli.output import print_record
 from dualgap.cli.progress import print_message
-from dualgap.cli.read_options import add_input_arguments, get_read_options
+from dualgap.cli.read_options import (
+    add_extra_column_arguments,
+    add_input_arguments,
+    get_read_options,
+)
 from dualgap.cluster.fork_server import fork_server
 
 
@@ -53,6 +57,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add_client_arguments(parser)
     add_input_arguments(parser)
+    add_extra_column_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:

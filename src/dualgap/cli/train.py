@@ -14,7 +14,13 @@ from pathlib import Path
 from dualgap.cli.client_options import add_client_arguments, create_client, get_cluster_urls
 from dualgap.cli.output import print_record
 from dualgap.cli.progress import display_progress, print_message
-from dualgap.cli.read_options import add_input_arguments, get_read_options, reject_file_options
+from dualgap.cli.read_options import (
+    add_extra_column_arguments,
+    add_input_arguments,
+    add_where_argument,
+    get_read_options,
+    reject_file_options,
+)
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.temporary_cluster import TemporaryClient, choose_worker_count
@@ -32,7 +38,7 @@ DEFAULT_MODEL = "default"
 DEFAULT_OUTPUT = Path("model.npz")
 JOB_OPTION_NAMES = (
     *("loss", "l1", "l2", "validation_dataset", "half_life", "gap", "method"),
-    *("max_rounds", "timeout", "priority", "expected_partitions"),
+    *("max_rounds", "timeout", "priority", "expected_partitions", "where"),
 )
 
 
@@ -42,6 +48,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "files", nargs="*", metavar="FILE", help="a partition or a directory of them; a path or URI"
     )
     add("--dataset", action="append", default=[], metavar="NAME", help="an imported dataset")
+    add_where_argument(parser)
     add("--model", default=DEFAULT_MODEL, metavar="NAME", help="default: %(default)s")
     add(
         "--workers",
@@ -100,6 +107,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add_client_arguments(parser)
     add_input_arguments(parser)
+    add_extra_column_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -180,7 +188,7 @@ def _validate_arguments(
     if not arguments.files:
         if not arguments.dataset:
             raise InvalidInputError("no input: pass FILE arguments or --dataset")
-        reject_file_options(arguments, allowed_name="feature_count")
+        reject_file_options(arguments, "feature_count", "label_column")
     validate_sampling_rate(arguments.negative_sampling_rate)
     if output is not None:
         _validate_output(output, arguments.files)
@@ -208,6 +216,7 @@ def _create_options(arguments: argparse.Namespace) -> JobOptions:
         fit_intercept=not arguments.no_intercept,
         features=arguments.feature_count,
         warm_start=arguments.warm_start,
+        label_column=None if arguments.files else arguments.label_column,
         **{
             name: value
             for name in JOB_OPTION_NAMES

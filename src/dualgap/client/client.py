@@ -19,10 +19,11 @@ from dualgap.client.datasets.deletions import DeletionResult, delete_partitions
 from dualgap.client.datasets.imports import ImportOptions, import_sources
 from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.client.datasets.row_identities import wait_for_row_identities
+from dualgap.client.datasets.selections import wait_for_selection
 from dualgap.client.datasets.sources import Listing
 from dualgap.client.datasets.submissions import submit_with_sources
 from dualgap.client.datasets.worker_sources import WorkerFiles
-from dualgap.client.jobs import create_job_options, get_certified_version
+from dualgap.client.jobs import add_condition_columns, create_job_options, get_certified_version
 from dualgap.client.session.connection import Connection
 from dualgap.client.session.loop_thread import LoopThread
 from dualgap.errors import InvalidInputError, NotFoundError
@@ -32,6 +33,7 @@ from dualgap.protocol.import_decision import ImportResult, ImportRules, MissingA
 from dualgap.protocol.records import Dataset, Job, JobOptions, ModelRecord, Partition, Version
 from dualgap.runtime.fork_locks import delay_forks
 from dualgap.runtime.output_files import validate_model_suffix
+from dualgap.schema.conditions import RowQuery, parse_conditions
 from dualgap.schema.durations import parse_duration
 from dualgap.schema.specification import (
     DEFAULT_LABEL_COLUMN,
@@ -242,8 +244,11 @@ class Client:
         """
         if not files:
             self._run_coroutine(wait_for_row_identities(self._connection, options.datasets))
+            self._run_coroutine(wait_for_selection(self._connection, options))
             return self._send_write(api.SubmitJob(options, attach))
-        read_options = self._add_job_specification(read_options, options)
+        read_options = add_condition_columns(
+            self._add_job_specification(read_options, options), options
+        )
         files, previous_partitions = list_locations(files), tuple[Partition, ...]()
         if options.warm_start:
             with suppress(NotFoundError):
@@ -402,13 +407,23 @@ class Client:
         dataset: str,
         version: int | str = "certified",
         calibration_bins: int | None = None,
+        *,
+        label_column: str | None = None,
+        where: Mapping[str, Any] | Sequence[str] | None = None,
+        group_by: str | None = None,
     ) -> dict[str, Any]:
-        """Return the version's number and its metrics on dataset, which workers compute."""
+        """Return the version's number and its metrics on dataset, which workers compute.
+
+        label_column defaults to the model's. where and group_by refer to attribute columns.
+        """
         with delay_forks():
             from dualgap.client.models.evaluation import evaluate_version
 
+        query = RowQuery(label_column, parse_conditions(where), group_by)
         return self._run_coroutine(
-            evaluate_version(self._connection, model, str(version), dataset, calibration_bins)
+            evaluate_version(
+                self._connection, model, str(version), dataset, calibration_bins, query
+            )
         )
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Reply]) -> Reply:

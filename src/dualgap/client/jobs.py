@@ -11,6 +11,7 @@ from dualgap.errors import InvalidInputError, NotCertifiedError
 from dualgap.model.objective import CLASSIFICATION_LOSSES
 from dualgap.protocol.records import Job, JobOptions, Version
 from dualgap.protocol.validation import parse_options
+from dualgap.schema.specification import ReadOptions
 
 MIN_RELATIVE_GAP, SUGGESTED_RELATIVE_GAP = 1e-6, 1e-4
 
@@ -31,6 +32,12 @@ def _convert_numpy_value(value: Any) -> Any:
     if not hasattr(value, "tolist"):
         raise InvalidInputError(f"invalid job options: {value!r} is not a number, text or list")
     return value.tolist()
+
+
+def add_condition_columns(read_options: ReadOptions, options: JobOptions) -> ReadOptions:
+    """A job's own files store the attributes by which it selects rows."""
+    columns = (*read_options.attribute_columns, *options.where)
+    return msgspec.structs.replace(read_options, attribute_columns=columns)
 
 
 def get_certified_version(job: Job) -> Version:

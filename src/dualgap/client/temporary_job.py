@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.client.datasets.submissions import submit_with_sources
+from dualgap.client.jobs import add_condition_columns
 from dualgap.client.session.connection import Connection
 from dualgap.client.session.loop_thread import LoopThread
 from dualgap.client.temporary_cluster import await_with_nodes
@@ -29,7 +30,8 @@ def start_temporary_job(
     retry_timeout: float | None,
 ) -> LocalCluster:
     """Return the cluster that runs the job. The caller stops it."""
-    locations, files = list_locations(paths), LocalFiles(read_options)
+    locations = list_locations(paths)
+    files = LocalFiles(add_condition_columns(read_options, options))
     loop: LoopThread | None = None
 
     async def prefetch_files() -> None:

@@ -45,7 +45,7 @@ _CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable
 LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys([api.GetStatus, api.GetJob], Access.READER),
     **dict.fromkeys([api.OpenImport, api.AnnounceBlocks, api.CloseImport], Access.OPERATOR),
-    api.HashOldPartitions: Access.OPERATOR,
+    **dict.fromkeys([api.HashOldPartitions, api.SelectRows], Access.OPERATOR),
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
@@ -129,6 +129,8 @@ class Leader:
                 return await self._jobs.get_job(request)
             case api.HashOldPartitions():
                 return await self._identities.hash_partitions(request.datasets)
+            case api.SelectRows():
+                return await self._operations.row_selector.poll_selection(request.options)
             case api.OpenImport():
                 self._update_server_set()
                 write_sequence = writer.renew_import_lease(request.lease_id, request.write_sequence)
@@ -195,6 +197,7 @@ class Leader:
     async def _run_maintenance(self) -> None:
         while True:
             await asyncio.sleep(MAINTENANCE_SECONDS)
+            self._operations.row_selector.expire_rows()
             with contextlib.suppress(UnavailableError):
                 await self._term.registry.expire_lost_servers()  # Archiving may depend on it.
                 await self._operations.run_exclusively(self._operations.archive_jobs)

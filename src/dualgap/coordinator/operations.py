@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
 from dualgap.coordinator.jobs.job_planning import read_stored_index, write_initial_manifest
+from dualgap.coordinator.jobs.row_selection import RowSelector, SelectedDatasets
 from dualgap.coordinator.state.change_log import log_change
 from dualgap.coordinator.state.root_writer import Transition
 from dualgap.coordinator.state.term import Term
@@ -39,7 +40,6 @@ from dualgap.protocol.records import (
 from dualgap.protocol.validation import validate_name, validate_options
 from dualgap.runtime.concurrency import run_blocking, start_shared_task
 from dualgap.schema.specification import (
-    DEFAULT_LABEL_COLUMN,
     FeatureSpecification,
     merge_specifications,
 )
@@ -73,9 +73,7 @@ def _record_response(root: Root, request: api.Change[Any], kind: int, body: byte
 
 
 def _describe_target(index: WeightIndex) -> str:
-    """A format without named columns counts as having the default label column."""
-    columns = index.specification.hashing or index.specification.target_columns
-    label_column = columns.label_column if columns else DEFAULT_LABEL_COLUMN
+    label_column = index.specification.get_label_column()
     return f"label_column={label_column!r} and loss={index.objective.loss!r}"
 
 
@@ -101,6 +99,7 @@ class Operations:
         self._reader = term.reader
         self._writer = term.writer
         self._lock = asyncio.Lock()
+        self.row_selector = RowSelector(term)
 
     async def run_exclusively(self, operation: Callable[[], Awaitable[Result]]) -> Result:
         """Run operation to its end, even if the caller is cancelled."""
@@ -193,11 +192,13 @@ class Operations:
             await self._store_dataset(request, dataset, write_sequence)
 
     async def prepare_submission(self, request: api.SubmitJob) -> OverlapCheck | None:
-        """Compare the rows for submit_job. Call this outside run_exclusively."""
+        """Compare and select the rows for submit_job. Call this outside run_exclusively."""
         options, root = request.options, self._writer.root
         with contextlib.suppress(InvalidInputError):  # submit_job commits the refusal.
             if options.datasets and not await self._reader.find_job(root, options.job_id):
                 message = await self._describe_overlap(root, options)
+                if not message:
+                    await self.row_selector.prepare_rows(options)
                 return OverlapCheck([root.datasets[name] for name in options.datasets], message)
         return None
 
@@ -223,25 +224,41 @@ class Operations:
             return await self._reader.read_job(root, job_id)
         transitions.require_unprotected_model(root, options.model)
         transitions.require_idle_model(root, options.model)
+        await self._refuse_overlaps(root, options, overlap_check)
+        async with self.row_selector.open_datasets(root, options) as selected:
+            job = await self._add_job(root, request, selected, partition_digests, start_time)
+        self.row_selector.release_rows(options.model)
+        return job
+
+    async def _add_job(
+        self,
+        root: Root,
+        request: api.SubmitJob,
+        selected: SelectedDatasets,
+        partition_digests: dict[str, str],
+        start_time: float,
+    ) -> Job:
+        options = first_options = request.options
         source = transitions.find_certified_version(root, options.model)
         source = source if options.warm_start else None
-        datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
-        await self._refuse_overlaps(root, options, overlap_check)
-        first_options = options
+        datasets = {name: selected.datasets[name] for name in options.datasets}
         candidates: tuple[Candidate, ...] = ()
         held_datasets = {}
         if (name := options.validation_dataset) is not None:
             specification = merge_specifications(
                 (f"dataset {key!r}", datasets[key].specification) for key in options.datasets
             )
-            holdout = await self._reader.read_dataset(root, name)
-            validate_dataset(name, holdout, specification, options.loss)
+            validate_dataset(name, selected.datasets[name], specification, options.loss)
             intervals = await self._term.read_interval_summaries(datasets.values())
             weight_sum = await run_blocking(compute_weight_sum, options, datasets, intervals)
             candidates = list_candidates(options, weight_sum)
             first_options = get_candidate_options(options, candidates[0])
             held_datasets = {key: root.datasets[key] for key in (*datasets, name)}
         with self._writer.hold_write_sequence() as write_sequence:
+            for key in held_datasets:
+                if selected.datasets[key] != await self._reader.read_dataset(root, key):
+                    record = selected.datasets[key]
+                    held_datasets[key] = await self._put_record(record, write_sequence)
             head, gap = await write_initial_manifest(
                 self._term, first_options, datasets, source, write_sequence
             )
@@ -258,7 +275,9 @@ class Operations:
             )
             self._term.submission_times[options.job_id] = start_time
             await self._commit_request(
-                request, lambda root: transitions.add_job(root, new_job), write_sequence
+                request,
+                lambda root: transitions.add_job(root, new_job),
+                selected.write_sequence or write_sequence,
             )
         logger.info("job_submitted job=%s model=%s", options.job_id, options.model)
         return new_job

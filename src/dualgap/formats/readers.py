@@ -93,11 +93,18 @@ def open_source(
     needs_labels: bool = True,
     class_labels: tuple[float, float] | None = None,
     group_column: str | None = None,
+    condition_columns: tuple[str, ...] = (),
 ) -> Source:
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     path = parse_location(location)
     request = ReadRequest(
-        path, options, model_specification, needs_labels, class_labels, group_column
+        path,
+        options,
+        model_specification,
+        needs_labels,
+        class_labels,
+        group_column,
+        condition_columns,
     )
     # An import compares revisions itself, because it opens several sources for one object.
     revision = "" if model_specification is None else read_revision(path)

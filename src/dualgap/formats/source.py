@@ -45,6 +45,7 @@ class ReadRequest:
 
     Without needs_labels, labels may be absent and row weights are not read, so no row is dropped.
     With class_labels, a row of another class is an error. group_column is returned as text.
+    With model_specification, condition_columns are returned as the rows' attributes.
     """
 
     path: Location
@@ -53,6 +54,7 @@ class ReadRequest:
     needs_labels: bool
     class_labels: tuple[float, float] | None
     group_column: str | None = None
+    condition_columns: tuple[str, ...] = ()
 
     @property
     def known_specification(self) -> FeatureSpecification:
@@ -92,6 +94,8 @@ class ReadRequest:
         """Raise InvalidInputError if one of the named options is set, rather than ignore it."""
         if self.group_column is not None and "label_column" in names:
             raise InvalidInputError(f"--group-by does not apply to {format_name}")
+        if self.condition_columns and "label_column" in names:
+            raise InvalidInputError(f"--where does not apply to {format_name}")
         for name in names:
             if getattr(self.options, name):
                 option = "cross" if name == "crosses" else name.replace("_", "-")

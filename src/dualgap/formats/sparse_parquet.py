@@ -27,7 +27,11 @@ from dualgap.formats.tables.arrow_types import (
 )
 from dualgap.formats.tables.cells import convert_numbers, convert_required_numbers
 from dualgap.formats.tables.columns import resolve_offset_column
-from dualgap.formats.tables.extra_columns import add_extra_columns, encode_groups, resolve_extra_columns
+from dualgap.formats.tables.extra_columns import (
+    add_extra_columns,
+    encode_groups,
+    resolve_extra_columns,
+)
 from dualgap.formats.tables.table_schema import TableSchema, strip_leading_zeros
 from dualgap.formats.tables.time_columns import resolve_event_time
 from dualgap.formats.tables.times import convert_times

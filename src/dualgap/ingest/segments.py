@@ -6,8 +6,6 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate
 
-import numpy as np
-
 from dualgap.formats.readers import MAX_THREAD_COUNT
 from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.ingest.importer import Segment, Segments, join_summaries, limit_interval_count
@@ -25,10 +23,8 @@ from dualgap.rows.row_identity import (
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import (
     RowSummary,
-    copy_feature_fields,
-    merge_summaries,
+    summarize_intervals,
     summarize_rows,
-    summarize_targets,
 )
 from dualgap.runtime.parallel import run_in_order
 from dualgap.storage.blob_client import BlobRange
@@ -77,30 +73,13 @@ def encode_segments(
 
 def _encode_run(rows: Rows, plan: PartitionPlan, dictionary: Dictionary) -> _EncodedRun:
     summary = summarize_rows(rows)
-    interval_summaries = _summarize_intervals(rows, summary, plan)
+    interval_summaries = summarize_intervals(rows, summary)
+    limit_interval_count(len(interval_summaries), plan)
     starts = range(0, rows.row_count, plan.rows_per_block)
     blocks = encode_blocks(rows, dictionary, plan.rows_per_block)
     sketch, digests = sketch_rows(rows, plan.source.specification)
     block_digests = digests[[*starts[1:], rows.row_count]].tolist()
     return _EncodedRun(blocks, summary, sketch, block_digests, interval_summaries)
-
-
-def _summarize_intervals(
-    rows: Rows, summary: RowSummary, plan: PartitionPlan
-) -> dict[int, RowSummary]:
-    """summary is that of all rows. The results omit the features, which no factor changes."""
-    if rows.times is None:
-        return {}
-    intervals, counts = np.unique(rows.times, return_counts=True)
-    limit_interval_count(len(intervals), plan)
-    summaries = [summary]
-    if len(intervals) > 1:
-        groups = np.split(np.argsort(rows.times, kind="stable"), counts.cumsum()[:-1])
-        margins = np.zeros(rows.row_count) if rows.base_margins is None else rows.base_margins
-        summaries = [summarize_targets(rows.labels[i], rows.weights[i], margins[i]) for i in groups]
-    empty = merge_summaries([])
-    summaries = [copy_feature_fields(empty, item) for item in summaries]
-    return dict(zip(intervals.tolist(), summaries, strict=True))
 
 
 def _pack_segment(runs: list[_EncodedRun], digests: list[int], sketch: RowSketch) -> Segment:

@@ -1,9 +1,13 @@
 """Divides stored blocks into batches, and reads those for one scan."""
 
+import dataclasses
 from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import chain
 
+from dualgap.rows.packed.encoder import encode_block
+from dualgap.rows.packed.layout import read_header, require_valid
+from dualgap.rows.row_filter import filter_block
 from dualgap.rows.sampling import correct_rows
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.runtime.concurrency import map_concurrently, run_blocking
@@ -31,6 +35,8 @@ BlockSource = BlockReader | BlockCache
 
 async def read_stored_blocks(source: BlockSource, blocks: Sequence[Block]) -> list[StoredBlock]:
     read = partial(source.read_blocks, [block.reference.location for block in blocks], READ_TIMEOUT)
+    if isinstance(source, BlockCache):
+        read = partial(read, [block.cache_key for block in blocks])
     return await retry_unavailable(read, RETRY_TIMEOUT)
 
 
@@ -44,7 +50,8 @@ async def read_packed_blocks(
         async with verify_afterwards([item.reference.location for item in batches[index]], part):
             if dictionary is not None:
                 part = await run_blocking(convert_blocks, part, dictionary)
-            return [PackedBlock(item.content, item.dictionary) for item in part if item.dictionary]
+            part = await filter_stored_blocks(batches[index], part)
+            return list(map(pack_block, batches[index], part))
 
     batches, dictionary = split_blocks(blocks, READ_BYTE_COUNT), None
     parts = await map_concurrently(partial(read_stored_blocks, source), batches, concurrency)
@@ -53,6 +60,36 @@ async def read_packed_blocks(
         async with verify_afterwards(locations, stored):
             dictionary = await run_blocking(create_local_dictionary, stored)
     return [*chain(*await map_concurrently(pack_batch, range(len(parts)), concurrency))]
+
+
+async def filter_stored_blocks(
+    blocks: Sequence[Block], stored: list[StoredBlock]
+) -> list[StoredBlock]:
+    """Encode the selected rows of each block, unless its filter only selects a label."""
+
+    def filter_rows(block: Block, item: StoredBlock) -> StoredBlock:
+        row_filter, row_count = block.reference.row_filter, block.reference.row_count
+        if not (row_filter and item.dictionary):
+            return item
+        if row_count == read_header(item.content).row_count and not row_filter.sampling:
+            return item
+        rows = filter_block(item.content, item.dictionary, row_filter)
+        require_valid(rows.row_count == row_count, "its filter selects another number of rows")
+        rows = dataclasses.replace(rows, attributes=())
+        return StoredBlock(encode_block(rows, item.dictionary), item.dictionary)
+
+    if not any(block.reference.row_filter for block in blocks):
+        return stored
+    return await run_blocking(lambda: list(map(filter_rows, blocks, stored)))
+
+
+def pack_block(block: Block, stored: StoredBlock) -> PackedBlock:
+    """stored is a result of filter_stored_blocks, in format 4."""
+    assert stored.dictionary
+    row_filter = block.reference.row_filter
+    return PackedBlock(
+        stored.content, stored.dictionary, row_filter.label_index if row_filter else 0
+    )
 
 
 def split_blocks(blocks: Sequence[Block], byte_count: int) -> list[list[Block]]:

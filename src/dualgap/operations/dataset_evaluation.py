@@ -1,19 +1,31 @@
 """Evaluates a model version on a stored dataset, divided among the workers."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from itertools import islice
 
-from dualgap.checkpoints.committed_state import read_blocks
+from msgspec.structs import replace
+
+from dualgap.checkpoints.committed_state import read_block_lists
 from dualgap.checkpoints.stored_models import estimate_weight_count, read_weight_index
 from dualgap.errors import ConflictError, InvalidInputError, UnavailableError
+from dualgap.model.group_metrics import merge_groups
 from dualgap.model.metrics import merge_metric_sums
 from dualgap.model.objective import CLASSIFICATION_LOSSES, Loss
 from dualgap.operations.block_groups import SCAN_BATCH_SIZE, batch_blocks, measure_block
 from dualgap.operations.worker_calls import Worker, create_operation_id, run_hedged_operations
 from dualgap.operations.worker_operations import BlockMetrics, EvaluateVersion
-from dualgap.protocol.records import Dataset, Version
-from dualgap.schema.specification import FeatureSpecification, require_same_specification
+from dualgap.protocol.records import BlockList, Dataset, Partition, Version
+from dualgap.rows.row_filter import RowFilter
+from dualgap.schema.conditions import ALL_ROWS_QUERY, RowQuery
+from dualgap.schema.specification import (
+    ExtraColumns,
+    FeatureSpecification,
+    require_same_specification,
+)
 from dualgap.storage.blob_client import BlobClient
+from dualgap.training.manifest import Block, enumerate_blocks
+from dualgap.training.selection import DatasetSelection
 
 # Each worker reads the whole model, which must not cost more than its share of the rows does.
 MIN_SPLIT_SIZE_PER_WEIGHT = 20
@@ -57,22 +69,73 @@ async def evaluate_dataset(
     name: str,
     dataset: Dataset,
     retry_timeout: float,
+    query: RowQuery = ALL_ROWS_QUERY,
 ) -> BlockMetrics:
     if not workers:
         raise UnavailableError("the cluster has no live worker")
     index = await read_weight_index(blobs, version)
-    validate_dataset(name, dataset, index.specification, index.objective.loss)
-    blocks = await read_blocks(blobs, dataset.partitions, dataset.min_interval)
+    label_column, model_label = query.label_column, index.specification.get_label_column()
+    if label_column is None and model_label in _list_labels(dataset):
+        label_column = model_label
+    selection = DatasetSelection(name, dataset, label_column, query.conditions)
+    group_column = query.group_column and selection.find_attribute(query.group_column, "--group-by")
+    filters = {part: item for part in dataset.partitions if (item := selection.create_filter(part))}
+    if not (filters or selection.has_all_rows):
+        raise selection.create_empty_error()
+    partitions = tuple(
+        replace(part, negative_sampling_rate=1.0) if row_filter.sampling else part
+        for part, row_filter in filters.items()
+    )
+    selected = selection.replace_partitions(partitions)
+    if label_column is not None:  # Any label of the dataset may be compared with the predictions.
+        selected = replace(selected, specification=selected.specification.select_label(model_label))
+    validate_dataset(name, selected, index.specification, index.objective.loss)
+    block_lists = list(await read_block_lists(blobs, partitions))
+    blocks = enumerate_blocks(partitions, block_lists, dataset.min_interval)
+    group_indices: list[int | None] = []
+    if group_column or not selection.has_all_rows:
+        blocks, group_indices = _add_filters(blocks, block_lists, filters, group_column)
     split_size = max(
         math.ceil(sum(map(measure_block, blocks)) / len(workers)),
         MIN_SPLIT_SIZE_PER_WEIGHT * await estimate_weight_count(blobs, version),
         SCAN_BATCH_SIZE,
     )
     requests = [
-        EvaluateVersion(create_operation_id(), version, tuple(split), index.class_labels)
+        EvaluateVersion(
+            create_operation_id(),
+            version,
+            tuple(split),
+            index.class_labels,
+            tuple(group_indices[split[0].block_id : split[-1].block_id + 1]),
+        )
         for split in batch_blocks(blocks, split_size)
     ]
     results: list[BlockMetrics] = await run_hedged_operations(
         blobs.network, workers, requests, version.round_deadline_seconds, retry_timeout
     )
-    return BlockMetrics(results[0].metadata, merge_metric_sums(part.sums for part in results))
+    sums = merge_metric_sums(part.sums for part in results)
+    if not (sums.row_count or selection.has_all_rows):
+        raise selection.create_empty_error()
+    return BlockMetrics(results[0].metadata, sums, merge_groups(part.groups for part in results))
+
+
+def _list_labels(dataset: Dataset) -> tuple[str, ...]:
+    return (dataset.specification.extra_columns or ExtraColumns()).labels
+
+
+def _add_filters(
+    blocks: Sequence[Block],
+    block_lists: Sequence[BlockList],
+    filters: Mapping[Partition, RowFilter],
+    group_column: str | None,
+) -> tuple[list[Block], list[int | None]]:
+    """Return the blocks and the group_indices of EvaluateVersion."""
+    filtered, group_indices, remaining = list[Block](), list[int | None](), iter(blocks)
+    for (partition, row_filter), block_list in zip(filters.items(), block_lists, strict=True):
+        names = (partition.extra_columns or ExtraColumns()).attributes
+        for block in islice(remaining, len(block_list.blocks)):
+            reference = replace(block.reference, row_filter=row_filter)
+            filtered.append(replace(block, reference=reference))
+            if group_column:
+                group_indices.append(names.index(group_column) if group_column in names else None)
+    return filtered, group_indices

@@ -1,16 +1,36 @@
 """A worker's part of the evaluation of a version on a stored dataset."""
 
-from itertools import groupby
+import dataclasses
+from itertools import groupby, starmap
+
+import numpy as np
 
 from dualgap.checkpoints.stored_models import ModelCache
+from dualgap.model.group_metrics import GroupSums, merge_groups
 from dualgap.model.linear_model import Model
-from dualgap.model.metrics import MetricSums, merge_metric_sums, sum_checked_metrics
-from dualgap.operations.block_groups import BlockSource, read_packed_blocks, split_blocks
+from dualgap.model.metrics import (
+    DEFAULT_BIN_COUNT,
+    MetricSums,
+    merge_metric_sums,
+    sum_checked_metrics,
+    sum_sampled_metrics,
+)
+from dualgap.operations.block_groups import (
+    READ_BYTE_COUNT,
+    BlockSource,
+    read_packed_blocks,
+    read_stored_blocks,
+    split_blocks,
+)
 from dualgap.operations.worker_operations import BlockMetrics, EvaluateVersion
-from dualgap.runtime.concurrency import run_blocking
+from dualgap.rows.labels import validate_labels
+from dualgap.rows.row_filter import filter_block, select_label
+from dualgap.rows.sparse_rows import Attribute, Rows, concatenate_rows, select_rows
+from dualgap.runtime.concurrency import map_concurrently, run_blocking
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock
 from dualgap.solver.local.margins import compute_margins
+from dualgap.storage.stored_blocks import StoredBlock, decode_stored_blocks, verify_afterwards
 from dualgap.training.manifest import Block
 
 # Each batch looks up the weights of its distinct features, and keeps 24 bytes for each row.
@@ -25,11 +45,65 @@ async def evaluate_blocks(
     parts = []
     async with models.open_model(request.version) as model:
         await run_blocking(lambda: model.penalty)  # Otherwise each thread would compute it.
+        if request.blocks[0].reference.row_filter:
+            return await _evaluate_selection(model, source, threads, request)
         for blocks in split_blocks(request.blocks, BATCH_BYTE_COUNT):
             packed = await read_packed_blocks(source, blocks, threads.count + 1)
             is_sampled = request.class_labels is not None
             parts.append(await run_blocking(_sum_batch, model, blocks, packed, is_sampled, threads))
     return BlockMetrics(model.metadata, await run_blocking(merge_metric_sums, parts))
+
+
+async def _evaluate_selection(
+    model: Model, source: BlockSource, threads: Threads, request: EvaluateVersion
+) -> BlockMetrics:
+    """Only the selected rows are decoded."""
+    first_id = request.blocks[0].block_id
+
+    def read_rows(block: Block, stored: StoredBlock) -> Rows:
+        row_filter = block.reference.row_filter
+        if stored.dictionary and row_filter:
+            rows = filter_block(stored.content, stored.dictionary, row_filter)
+            rows = select_label(rows, row_filter.label_index)
+        else:
+            rows = decode_stored_blocks([stored])
+        if block.decay and rows.times is not None:
+            rows = select_rows(rows, rows.times >= block.decay.min_interval)
+        index = request.group_indices[block.block_id - first_id] if request.group_indices else None
+        groups = Attribute((b"",), np.zeros(rows.row_count, np.int32))
+        if index is not None and rows.row_count:
+            groups = rows.attributes[index]
+        return dataclasses.replace(rows, times=None, attributes=(groups,))
+
+    def sum_blocks(blocks: list[Block], stored: list[StoredBlock]) -> BlockMetrics:
+        parts, groups = [], GroupSums(model, DEFAULT_BIN_COUNT)
+        pairs = zip(blocks, stored, strict=True)
+        for rate, run in groupby(pairs, lambda pair: pair[0].negative_sampling_rate):
+            if (rows := concatenate_rows(list(starmap(read_rows, run)))).row_count:
+                if class_labels := model.metadata.class_labels:
+                    validate_labels(class_labels, rows.labels)
+                columns = model.compute_margins(rows), rows.labels, rows.weights
+                sums, columns = sum_sampled_metrics(model, columns, rate)
+                parts.append(sums)
+                if request.group_indices:
+                    groups.add_rows(*rows.attributes[0], columns)
+        return BlockMetrics(model.metadata, merge_metric_sums(parts), groups.get_sums())
+
+    async def sum_batch(blocks: list[Block]) -> BlockMetrics:
+        stored = await read_stored_blocks(source, blocks)
+        async with verify_afterwards([block.reference.location for block in blocks], stored):
+            return await run_blocking(sum_blocks, blocks, stored)
+
+    def merge_results(parts: list[BlockMetrics]) -> BlockMetrics:
+        sums = merge_metric_sums(part.sums for part in parts)
+        return BlockMetrics(model.metadata, sums, merge_groups(part.groups for part in parts))
+
+    results: list[BlockMetrics] = []
+    for blocks in split_blocks(request.blocks, BATCH_BYTE_COUNT):
+        batches = split_blocks(blocks, READ_BYTE_COUNT)
+        results += await map_concurrently(sum_batch, batches, threads.count + 1)
+        results = [await run_blocking(merge_results, results)]
+    return results[0]
 
 
 def _sum_batch(

@@ -87,7 +87,7 @@ class SelectedRows(msgspec.Struct, frozen=True):
 
 
 class SelectPartitions(Request[list[SelectedRows] | None], frozen=True):
-    """Store a block list for the selected rows of each of partitions. addresses are the workers'."""
+    """Store a block list for each partition's selected rows. addresses are those of holders."""
 
     has_idle_timeout = True
 
@@ -208,7 +208,9 @@ def _join_results(
         if _is_referenced(block, count[0])
     ]
     copied = [(block, count) for block, (count, _) in pairs if not _is_referenced(block, count)]
-    block_ids = np.repeat([block.block_id for block, _ in copied], [count for _, count in copied] or 0)
+    block_ids = np.repeat(
+        [block.block_id for block, _ in copied], [count for _, count in copied] or 0
+    )
     if not len(block_ids):
         return _SelectedBatch(references, totals, b"")
     rows = concatenate_rows([_decode_rows(result.copied_rows) for result in results])

@@ -15,10 +15,15 @@ from dualgap.transport.calls import Request
 class BlockMetrics(msgspec.Struct, frozen=True):
     metadata: ModelMetadata
     sums: MetricSums
+    groups: dict[str, MetricSums] = {}
 
 
 class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
-    """class_labels are the dataset's, whose coding of negatives may differ from the model's."""
+    """class_labels are the dataset's, whose coding of negatives may differ from the model's.
+
+    The counts of a block with a row_filter are those of its stored rows. With groups, each block
+    has a filter, and one of group_indices: that of its attribute, or None if it lacks the column.
+    """
 
     has_idle_timeout = True
 
@@ -26,6 +31,7 @@ class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
     version: Version
     blocks: tuple[Block, ...]
     class_labels: tuple[float, float] | None
+    group_indices: tuple[int | None, ...] = ()
 
 
 class SumLosses(Request[float | None], frozen=True):

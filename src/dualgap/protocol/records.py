@@ -1,5 +1,6 @@
 """Stored records. The root is the only entry point; everything else is an immutable blob."""
 
+from collections.abc import Iterable
 from typing import ClassVar, Literal
 
 import msgspec
@@ -21,12 +22,16 @@ MAX_RECORDED_WORKERS = 8
 
 
 class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
-    """An encoded block inside a segment blob, or those of its rows that row_filter selects."""
+    """An encoded block inside a segment blob, or those of its rows that row_filter selects.
+
+    source_key is set if the block belongs to another block list, and is the key that it has there.
+    """
 
     location: BlobRange
     row_count: int
     nonzero_count: int
     row_filter: RowFilter | None = None
+    source_key: int = 0
 
 
 class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -74,7 +79,7 @@ class Partition(msgspec.Struct, frozen=True):
     sort files naturally, gave the partition its position.
 
     dictionary is that of the block list. interval_row_counts has each interval's start and row
-    count, if the rows have times. extra_columns names the extra labels and attributes of its blocks.
+    count, if the rows have times. extra_columns names its blocks' extra labels and attributes.
 
     A job with a selection has the selected rows of each partition under that partition's identity.
     Its selection_key then hashes the stored block list and the RowFilter.
@@ -150,6 +155,23 @@ class Dataset(msgspec.Struct, frozen=True):
         earlier = {digest: earlier[digest] for digest in digests if digest in earlier}
         return msgspec.structs.replace(self, specification=merged, earlier_specifications=earlier)
 
+    def describe_absent_columns(self, name: str, columns: Iterable[str | None]) -> str:
+        """Return a warning if some partitions were imported without one of these extra columns."""
+        stored = (self.specification.extra_columns or ExtraColumns()).list_names()
+        required = {column.strip().lower() for column in columns if column}.intersection(stored)
+        count = sum(
+            not required.issubset((part.extra_columns or ExtraColumns()).list_names())
+            for part in self.partitions
+            if part.summary.row_count
+        )
+        if not count:
+            return ""
+        return (
+            f"{count} of {len(self.partitions)} partitions of dataset {name!r} were imported "
+            f"without one of the columns {sorted(required)}, which is missing in their rows; "
+            "import their files with --overwrite to add it"
+        )
+
     def compute_partition_digest(self) -> str:
         """Imports of one identity can skip other rows, or declare other column counts."""
         keys = [
@@ -191,6 +213,10 @@ class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     validation_dataset: str | None = None
     label_column: str | None = None
     where: dict[str, tuple[str, ...]] = {}
+
+    @property
+    def has_selection(self) -> bool:
+        return self.label_column is not None or bool(self.where)
 
 
 class Version(msgspec.Struct, frozen=True):

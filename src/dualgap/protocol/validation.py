@@ -10,6 +10,7 @@ import msgspec
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.candidates import list_candidates
 from dualgap.protocol.records import JobOptions
+from dualgap.schema.conditions import parse_conditions
 from dualgap.schema.durations import parse_duration
 from dualgap.schema.limits import MAX_FEATURE_COUNT
 
@@ -42,6 +43,7 @@ def validate_options(options: JobOptions) -> None:
     validate_count("expected_partitions", options.expected_partitions)
     if abs(options.priority) > MAX_COUNT:
         raise InvalidInputError(f"priority={options.priority} is not a 64-bit integer")
+    parse_conditions(options.where)
     for name in ("gap", "timeout", "half_life"):
         value = getattr(options, name)
         if isinstance(value, str):
@@ -69,6 +71,7 @@ def parse_options(fields: Mapping[str, Any]) -> JobOptions:
         if isinstance(fields.get(name), list | tuple) and fields[name]:
             _require_one_penalty(name, fields[name], fields.get(f"{name}_path"))
             fields[f"{name}_path"] = fields.pop(name)
+    fields["where"] = parse_conditions(fields.get("where"))
     try:
         options = msgspec.convert(fields, JobOptions)
     except msgspec.ValidationError as error:

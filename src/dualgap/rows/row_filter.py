@@ -15,7 +15,7 @@ from dualgap.rows.sparse_rows import EMPTY_ROWS, Attribute, Rows
 
 
 class RowFilter(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Keeps the rows that have label label_index and meet all conditions. Extra labels count from 1.
+    """Keeps the rows that have a label and meet all conditions. Extra labels are indexed from 1.
 
     A condition is an index into Rows.attributes, and the allowed values. sampling has the classes
     of label 0 and the rate at which its negatives were kept, by which their weights are divided.
@@ -30,7 +30,9 @@ def match_values(attribute: Attribute, values: Collection[bytes]) -> NDArray[np.
     return np.array([value in values for value in attribute.values], bool)[attribute.indices]
 
 
-def filter_block(content: bytes | memoryview, dictionary: Dictionary, row_filter: RowFilter) -> Rows:
+def filter_block(
+    content: bytes | memoryview, dictionary: Dictionary, row_filter: RowFilter
+) -> Rows:
     """Return the selected rows with all their labels. Tiles without a match are not read."""
     header, is_selected = read_header(content), None
     for index, values in row_filter.conditions:

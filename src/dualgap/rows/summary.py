@@ -178,6 +178,21 @@ def summarize_targets(labels: Floats, weights: Floats, margins: Floats) -> RowSu
     )
 
 
+def summarize_intervals(rows: Rows, summary: RowSummary) -> dict[int, RowSummary]:
+    """summary is that of all rows. The results omit the features, which no factor changes."""
+    if rows.times is None:
+        return {}
+    intervals, counts = np.unique(rows.times, return_counts=True)
+    summaries = [summary]
+    if len(intervals) > 1:
+        groups = np.split(np.argsort(rows.times, kind="stable"), counts.cumsum()[:-1])
+        margins = np.zeros(rows.row_count) if rows.base_margins is None else rows.base_margins
+        summaries = [summarize_targets(rows.labels[i], rows.weights[i], margins[i]) for i in groups]
+    empty = merge_summaries([])
+    summaries = [copy_feature_fields(empty, item) for item in summaries]
+    return dict(zip(intervals.tolist(), summaries, strict=True))
+
+
 def copy_feature_fields(source: RowSummary, target: RowSummary) -> RowSummary:
     """Return target with the fields of source that depend on the rows' features."""
     return msgspec.structs.replace(target, **{key: getattr(source, key) for key in _FEATURE_FIELDS})

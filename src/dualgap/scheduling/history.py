@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.scheduling.stripes import Integers
 from dualgap.scheduling.throughput import Throughput
-from dualgap.training.block_table import ABSENT_BLOCK, BlockTable
+from dualgap.training.block_table import BlockTable
 
 
 class WorkerHistory:
@@ -36,5 +36,4 @@ class WorkerHistory:
 
 def find_block_ids(table: BlockTable, keys: bytes | bytearray) -> Integers:
     """Return the ids of those uint64 keys that table has."""
-    block_ids = table.find_blocks(np.frombuffer(keys, np.uint64))
-    return np.asarray(block_ids[block_ids != ABSENT_BLOCK])
+    return table.find_cached_blocks(np.frombuffer(keys, np.uint64))

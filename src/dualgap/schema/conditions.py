@@ -1,13 +1,24 @@
 """Parses the conditions of --where."""
 
 from collections.abc import Iterable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from dualgap.errors import InvalidInputError
 
 Conditions = dict[str, tuple[str, ...]]
 # Every round rewrites a job's options with the root.
 MAX_CONDITION_LENGTH = 65_536
+
+
+class RowQuery(NamedTuple):
+    """The rows of an evaluation. A label_column of None is the model's."""
+
+    label_column: str | None = None
+    conditions: Conditions = {}  # noqa: RUF012  It is never changed.
+    group_column: str | None = None
+
+
+ALL_ROWS_QUERY = RowQuery()
 
 
 def parse_conditions(where: Any) -> Conditions:

@@ -121,6 +121,8 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
 
     def select_label(self, name: str) -> "FeatureSpecification":
         """Return that of the same files with name as their only label. Other labels are ignored."""
+        if not self.extra_columns and name == self.get_label_column():
+            return self
         replace, extra_columns = msgspec.structs.replace, self.extra_columns or ExtraColumns()
         selected = replace(self, extra_columns=msgspec.UNSET)
         if hashing := self.hashing:

@@ -34,6 +34,7 @@ class BlockTable:
     has_sampling_offsets: NDArray[np.bool_]
     partition_indices: NDArray[np.int64]
     decays: NDArray[np.object_]
+    source_keys: NDArray[np.uint64]
 
     def __len__(self) -> int:
         return len(self.keys)
@@ -87,6 +88,18 @@ class BlockTable:
         indices[key_order] = np.searchsorted(sorted_keys, keys[key_order]) % len(self)
         return np.where(sorted_keys[indices] == keys, order[indices], ABSENT_BLOCK)
 
+    def find_cached_blocks(self, keys: NDArray[np.uint64]) -> NDArray[np.int64]:
+        """Return the ids of the blocks that have one of keys, or are filtered from such a block."""
+        block_ids = self.find_blocks(keys)
+        block_ids = np.asarray(block_ids[block_ids != ABSENT_BLOCK])
+        if not self._has_sources:
+            return block_ids
+        return np.union1d(block_ids, np.flatnonzero(np.isin(self.source_keys, keys)))
+
+    @cached_property
+    def _has_sources(self) -> bool:
+        return bool(self.source_keys.any())
+
     @cached_property
     def _key_index(self) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
         order = np.argsort(self.keys, kind="stable")
@@ -109,6 +122,7 @@ def create_block_table(blocks: Sequence[Block]) -> BlockTable:
         np.ones(len(blocks), bool),
         np.zeros(len(blocks), np.int64),
         np.full(len(blocks), None),
+        np.array([reference.source_key for reference in references], np.uint64),
     )
 
 

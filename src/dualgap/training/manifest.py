@@ -94,6 +94,11 @@ class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_sampling_offset: bool = False
     decay: Decay | None = None
 
+    @property
+    def cache_key(self) -> int:
+        """The key by which a worker's disk cache reports the stored bytes."""
+        return self.reference.source_key or self.key
+
 
 def select_block(block: Block) -> BlockSelection:
     scale, rate = block.weight_scale, block.negative_sampling_rate
@@ -172,7 +177,12 @@ def create_weight_index(plan: Plan, manifest: Manifest) -> WeightIndex:
 
 
 def compute_block_key(identity: str, index: int, reference: BlockReference) -> int:
-    return xxhash.xxh3_64_intdigest(f"{identity}/{index}/{reference.location.digest}".encode())
+    """Blocks have equal keys only if they have the same rows and the same label."""
+    text = f"{identity}/{index}/{reference.location.digest}"
+    key = reference.source_key or xxhash.xxh3_64_intdigest(text.encode())
+    if reference.row_filter is None:
+        return key
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((key, reference.row_filter)))
 
 
 def enumerate_blocks(

@@ -227,7 +227,9 @@ def _remove_offset_bins(partitions: Sequence[Partition]) -> list[Partition]:
 
 
 def _remove_sketches(partition: Partition) -> Partition:
-    summary = replace(partition.summary, feature_sketch=UNKNOWN_SKETCH)
+    """The next job inherits a selection's partitions from the plan, and needs their features."""
+    sketch = partition.summary.feature_sketch if partition.selection_key else UNKNOWN_SKETCH
+    summary = replace(partition.summary, feature_sketch=sketch)
     identity = partition.row_identity and replace(partition.row_identity, anchors=b"")
     return replace(partition, summary=summary, row_identity=identity)
 

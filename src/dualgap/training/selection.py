@@ -75,17 +75,6 @@ class DatasetSelection:
         sampling = None if rate == 1 else (self._class_labels, rate)
         return RowFilter(1 + columns.labels.index(self._extra_label), tuple(conditions), sampling)
 
-    def describe_absent_columns(self) -> str:
-        """Return a warning if some partitions were imported without a column of the selection."""
-        names, count = {*self._values, self._extra_label} - {None}, 0
-        for partition in self.dataset.partitions:
-            count += not names.issubset((partition.extra_columns or ExtraColumns()).list_names())
-        return count * bool(names) and (
-            f"{count} of {len(self.dataset.partitions)} partitions of dataset {self.name!r} were "
-            "imported without a selected column, which is missing in their rows; import their "
-            "files with --overwrite to add it"
-        ) or ""
-
     def create_empty_error(self) -> InvalidInputError:
         label = f"a value in label column {self._extra_label!r}" if self._extra_label else ""
         criteria = " and ".join(filter(None, [label, format_conditions(self._conditions)]))

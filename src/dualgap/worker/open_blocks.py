@@ -7,7 +7,7 @@ import math
 import weakref
 from collections.abc import Callable, Iterable, Sequence
 
-from dualgap.operations.block_groups import split_blocks
+from dualgap.operations.block_groups import filter_stored_blocks, pack_block, split_blocks
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.runtime.concurrency import map_concurrently, run_blocking
 from dualgap.scheduling.stripes import GOLDEN_RATIO
@@ -135,9 +135,10 @@ class OpenBlocks:
     async def _open_batch(self, blocks: Sequence[Block], is_first: bool) -> None:
         keys = [block.key for block in blocks]
         locations = [block.reference.location for block in blocks]
-        stored = await self._cache.read_blocks(locations, READ_TIMEOUT, keys)
+        cache_keys = [block.cache_key for block in blocks]
+        stored = await self._cache.read_blocks(locations, READ_TIMEOUT, cache_keys)
         async with verify_afterwards(locations, stored):
-            packed, sizes = await self._pack_blocks(keys, stored, is_first)
+            packed, sizes = await self._pack_blocks(blocks, stored, is_first)
         self._set_sources(packed.values())
         for block in blocks:
             if (key := block.key) not in self.blocks:  # Another load may have opened it meanwhile.
@@ -148,22 +149,23 @@ class OpenBlocks:
                     self.heap_byte_count += sizes[key]
 
     async def _pack_blocks(
-        self, keys: list[int], stored: list[StoredBlock], is_first: bool
+        self, blocks: Sequence[Block], stored: list[StoredBlock], is_first: bool
     ) -> tuple[dict[int, PackedBlock], dict[int, int]]:
         """Also return the size of each that is on the heap."""
         if not all(item.dictionary for item in stored):
             stored = await run_blocking(self._convert_blocks, stored, is_first)
-        contents = {key: item.content for key, item in zip(keys, stored, strict=True)}
+        stored = await filter_stored_blocks(blocks, stored)
+        contents = {block.key: item.content for block, item in zip(blocks, stored, strict=True)}
         sizes = {key: len(content) for key, content in contents.items() if not find_map(content)}
         heap_size = self.heap_byte_count + sum(sizes.values())
         if sizes and heap_size > self._max_heap_size:
             copies = await self._cache.spill_contents([contents[key] for key in sizes])
             if copies is not None:
                 contents, sizes = contents | dict(zip(sizes, copies, strict=True)), {}
-        packed = {}
-        for key, item in zip(keys, stored, strict=True):
-            assert item.dictionary
-            packed[key] = PackedBlock(contents[key], item.dictionary)
+        packed = {
+            block.key: pack_block(block, item._replace(content=contents[block.key]))
+            for block, item in zip(blocks, stored, strict=True)
+        }
         return packed, sizes
 
     def _convert_blocks(self, blocks: list[StoredBlock], is_first: bool) -> list[StoredBlock]:

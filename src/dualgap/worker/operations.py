@@ -22,6 +22,7 @@ from dualgap.operations.import_requests import (
     ListWorkerFiles,
     SampleWorkerFile,
 )
+from dualgap.operations.selection_tasks import FilterBlocks, SelectionTasks, SelectPartitions
 from dualgap.operations.worker_calls import POLL_SECONDS, run_operation
 from dualgap.operations.worker_operations import (
     AuditShard,
@@ -77,6 +78,16 @@ def add_operation_handlers(
     }
     for request_type, handler in handlers.items():
         context.router.add_handler(request_type, partial(poll_operation, handler), Access.OPERATOR)
+
+    selections = SelectionTasks(blobs, block_cache, context.address, context.thread_count)
+
+    async def filter_blocks(request: FilterBlocks) -> Any:
+        return await link.run_with_current_servers(partial(selections.filter_blocks, request))
+
+    context.router.add_handler(FilterBlocks, filter_blocks)
+    context.router.add_handler(
+        SelectPartitions, partial(poll_operation, selections.select_partitions)
+    )
 
     async def audit_split(request: AuditSplit) -> tuple[RowAudit, list[bytes]]:
         async with shared.suspend_copies():  # The audit's sums need about as much memory.

@@ -18,7 +18,9 @@ async def wait_for_selection(connection: Connection, options: JobOptions) -> Non
     for name in filter(None, (*options.datasets, options.validation_dataset)):
         with suppress(InvalidInputError):
             dataset = await connection.send_read(GetDataset(name))
-            dataset.warn_of_absent_columns
+            columns = options.label_column, *options.where
+            if message := dataset.describe_absent_columns(name, columns):
+                logger.warning("%s", message)
     request = SelectRows(options)
     while not await connection.send_read(request, MAX_WAIT_SECONDS):
         pass

@@ -6,11 +6,13 @@ from typing import Any
 
 from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, MissingBlobError, RetryTimeoutError
+from dualgap.model.group_metrics import report_groups
 from dualgap.model.metrics import report_metrics, validate_calibration_bins
 from dualgap.operations.dataset_evaluation import compare_features, evaluate_dataset
 from dualgap.protocol.api import GetDataset, GetVersion
 from dualgap.protocol.records import Dataset, Version
 from dualgap.runtime.concurrency import get_loop_time
+from dualgap.schema.conditions import ALL_ROWS_QUERY, RowQuery
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +30,12 @@ async def read_version_and_dataset(
 
 
 async def evaluate_version(
-    connection: Connection, model: str, selector: str, name: str, calibration_bins: int | None
+    connection: Connection,
+    model: str,
+    selector: str,
+    name: str,
+    calibration_bins: int | None,
+    query: RowQuery = ALL_ROWS_QUERY,
 ) -> dict[str, Any]:
     """Start again if the rows or weights are replaced and collected during the evaluation."""
     version, dataset = await read_version_and_dataset(connection, model, selector, name)
@@ -38,7 +45,13 @@ async def evaluate_version(
         try:
             async with connection.track_servers():
                 evaluation = evaluate_dataset(
-                    connection.blobs, workers, version, name, dataset, connection.retry_timeout
+                    connection.blobs,
+                    workers,
+                    version,
+                    name,
+                    dataset,
+                    connection.retry_timeout,
+                    query,
                 )
                 result = await connection.blobs.await_with_servers(evaluation)
             break
@@ -62,4 +75,10 @@ async def evaluate_version(
             ";".join(absent),
         )
         metrics["absent_features"] = absent
+    label_column = query.label_column or result.metadata.specification.get_label_column()
+    columns = label_column, query.group_column, *query.conditions
+    if message := dataset.describe_absent_columns(name, columns):
+        logger.warning("%s", message)
+    if query.group_column is not None:
+        metrics["groups"] = report_groups(result.metadata, result.groups)
     return {"version": version.version, **metrics}

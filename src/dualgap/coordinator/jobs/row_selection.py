@@ -116,7 +116,9 @@ class RowSelector:
             async with pending.lock:
                 await self._inherit_partitions(root, options.model, pending)
                 partitions = await self._select_partitions(selections, pending)
-            _require_rows([item for item in selections if item.name in options.datasets], partitions)
+            _require_rows(
+                [item for item in selections if item.name in options.datasets], partitions
+            )
             _require_rows(selections[len(options.datasets) :], partitions)
             yield SelectedDatasets(_create_datasets(selections, partitions), pending.write_sequence)
         finally:
@@ -142,7 +144,9 @@ class RowSelector:
             with contextlib.suppress(MissingBlobError):
                 if head := await find_manifest(blobs, manifest):
                     inherited = [part for part in head[1].partitions if part.selection_key]
-            damaged = {part.block_list for part, _ in await find_damaged_partitions(blobs, inherited)}
+            damaged = {
+                part.block_list for part, _ in await find_damaged_partitions(blobs, inherited)
+            }
             intact = (part for part in inherited if part.block_list not in damaged)
             pending.manifest = manifest
             pending.inherited = {part.selection_key: part for part in intact}

@@ -89,10 +89,13 @@ class HttpApi:
 
     async def submit_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
+        call_leader = self._coordinator.call_leader
         try:
             options = parse_job_options(await request.read())
         except web.RequestPayloadError as error:
             raise InvalidInputError(f"the request body cannot be decoded: {error}") from error
+        while options.has_selection and not await call_leader(api.SelectRows(options)):
+            pass
         await self._send_change(request, api.SubmitJob(options))
         return await self._describe_job(options.job_id)
 

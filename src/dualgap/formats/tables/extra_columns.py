@@ -23,6 +23,7 @@ from dualgap.migrations.hashing.cells import encode_texts
 from dualgap.rows.packed import layout
 from dualgap.rows.sparse_rows import Attribute, Rows
 from dualgap.schema.column_types import NULL_TEXT
+from dualgap.schema.limits import MAX_MAGNITUDE
 from dualgap.schema.specification import ExtraColumns, FeatureSpecification, merge_extra_columns
 
 MAX_ATTRIBUTE_BYTE_COUNT = 255
@@ -34,9 +35,10 @@ def resolve_extra_columns(
     schema: TableSchema, request: ReadRequest
 ) -> ExtraColumns | msgspec.UnsetType:
     """Add the stated columns to the stored ones. A file may lack these if columns are optional."""
-    if request.model_specification:
-        return msgspec.UNSET
     options = request.options
+    if request.model_specification:  # Only an evaluation with conditions reads attributes.
+        used = (schema.find_column(name, "--where") for name in request.condition_columns)
+        return merge_extra_columns(ExtraColumns((), tuple(used)))
     columns = merge_extra_columns(
         request.known_specification.extra_columns,
         ExtraColumns(

@@ -8,13 +8,9 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError
 from dualgap.formats.source import Batch, Source
-from dualgap.formats.tables.arrow_types import decode_cells
-from dualgap.formats.tables.category_bytes import encode_cells
 from dualgap.formats.tables.cells import convert_required_numbers
 from dualgap.formats.tables.columns import (
     check_roles,
@@ -25,12 +21,9 @@ from dualgap.formats.tables.columns import (
 )
 from dualgap.formats.tables.extra_columns import add_extra_columns, encode_groups
 from dualgap.formats.tables.hashing import hash_columns
-from dualgap.formats.tables.kinds import is_fractional
 from dualgap.formats.tables.table_schema import TableSchema, strip_leading_zeros
 from dualgap.formats.tables.times import convert_times
 from dualgap.formats.text import quote_text
-from dualgap.migrations.hashing.categories import format_category
-from dualgap.migrations.hashing.cells import encode_texts
 from dualgap.schema.column_types import (
     MISSING_NUMBERS,
     NULL_TEXT,
@@ -150,5 +143,3 @@ class TableSource(Source):
         groups = encode_groups(columns, self._group_column, weights, group_type)
         cells = (columns, has_decimal_comma) if self.keeps_cells else None
         return Batch(rows, 0, row_count, groups, cells)
-
-

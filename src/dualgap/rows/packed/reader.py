@@ -25,15 +25,20 @@ def _import_kernels() -> ModuleType:
 
 
 def decode_block(
-    buffer: bytes | memoryview, dictionary: Dictionary, selected: NDArray[np.bool_] | None = None
+    buffer: bytes | memoryview,
+    dictionary: Dictionary,
+    selected: NDArray[np.bool_] | None = None,
+    label_index: int = 0,
 ) -> Rows:
     """Return the rows, which satisfy every invariant of Rows. selected has a flag for each row.
 
+    With the label_index of an extra label, the rows that lack it are omitted too.
     base_margins is None if all are +0.0.
     """
     header = read_header(buffer)
     offsets = read_offsets(buffer, header)
     require_valid(header.dictionary == dictionary.digest, "it has another dictionary")
+    require_valid(label_index < header.label_count, "it lacks a label")
     flags = np.ones(header.row_count, bool) if selected is None else np.array(selected, bool)
     assert flags.shape == (header.row_count,)
     row_count = np.count_nonzero(flags)
@@ -48,11 +53,17 @@ def decode_block(
         (_get_seed(header, 0), *limits),
         (dictionary.number_table, dictionary.columns, dictionary.features),
         flags,
+        label_index,
         (binary_offsets, binary, valued_offsets, valued, values),
         fields,
     )
     require_valid(is_valid, "a tile has a wrong checksum, count or feature")
-    labels, *extra_labels, weights, base_margins = fields
+    row_count = np.count_nonzero(flags)
+    binary_offsets, valued_offsets = (
+        binary_offsets[: row_count + 1],
+        valued_offsets[: row_count + 1],
+    )
+    labels, *extra_labels, weights, base_margins = fields[:, :row_count]
     attributes = [read_attribute(buffer, index) for index in range(header.attribute_count)]
     attributes = [Attribute(values, indices[flags]) for values, indices in attributes]
     rows = Rows(
@@ -69,7 +80,7 @@ def decode_block(
         tuple(attributes[header.has_time :]),
     )
     require_valid(
-        (selected is not None or rows.nonzero_count == header.nonzero_count)
+        (row_count < header.row_count or rows.nonzero_count == header.nonzero_count)
         and all(np.isfinite(array).all() for array in (rows.values, labels, weights, base_margins))
         and not any(np.isinf(array).any() for array in extra_labels)
         and ((rows.values != 0) & (rows.values != 1)).all()

@@ -108,6 +108,7 @@ def decode_tiles(
     header: tuple[int, int, int, int],
     dictionary: tuple[Any, Any, Any],
     selected: NDArray[np.bool_],
+    label_index: int,
     entries: tuple[Any, ...],
     fields: NDArray[np.float64],
 ) -> bool:
@@ -116,7 +117,7 @@ def decode_tiles(
     header is the seed, nonzero_count, feature_count and max_tile_nonzero_count. dictionary is the
     number table, the columns and the features. entries are the first five arrays of Rows, with
     space for nonzero_count entries and the columns of one row. fields receives the labels, the
-    weights and the offsets.
+    weights and the offsets. Rows that lack the extra label label_index are removed from selected.
     """
     seed, nonzero_count, feature_count, capacity = header
     table, column_features, features = dictionary
@@ -163,6 +164,8 @@ def decode_tiles(
             for kind in range(LIST_COUNT):
                 list_count += counts[kind, row]
                 cursors[kind] += counts[kind, row]
+            if label_index and np.isnan(numbers[label_index, row]):
+                selected[start + row] = False
             if not selected[start + row]:
                 continue
             if binary_end + valued_end + list_count > nonzero_count:

@@ -1,0 +1,330 @@
+"""A job on a selection equals one on separately imported files with the selected rows."""
+
+import itertools
+
+import numpy as np
+import pandas as pd
+import pytest
+from msgspec.structs import replace
+
+import dualgap
+from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.schema.specification import ReadOptions
+from dualgap.scoring.evaluation import evaluate_files
+
+GAP = 1e-7
+COMMON = ReadOptions(feature_count=4096, numeric_columns=("price",), time_column="time")
+SHARED = replace(
+    COMMON,
+    label_column="click",
+    extra_label_columns=("conversion", "view"),
+    attribute_columns=("market", "slot"),
+)
+LABELS = ["click", "conversion", "view"]
+
+
+def create_logs(seed, hours=(0,), row_count=3000):
+    """The blocks of market us are referenced, those of se are copied, and those of de are both."""
+    random = np.random.default_rng(seed)
+    site, price = random.integers(40, size=row_count), random.random(row_count)
+    click = random.random(row_count) < 0.2 + 0.4 * (site % 3 == 0)
+    conversion = random.random(row_count) < 0.2 + 0.5 * price
+    return pd.DataFrame(
+        {
+            "click": click.astype(int),
+            "conversion": np.where(click, conversion, np.nan),
+            "view": (random.random(row_count) < 0.3 + 0.4 * (site % 2)).astype(int),
+            "market": random.choice(["us", "de", "se", None], row_count, p=[0.7, 0.13, 0.07, 0.1]),
+            "slot": random.integers(3, size=row_count),
+            "site": [f"site-{index}" for index in site],
+            "price": price,
+            "weight": random.choice([0, 0.5, 1, 2], row_count, p=[0.05, 0.3, 0.35, 0.3]),
+            "time": 1_767_225_600 + 3600 * random.choice(hours, row_count),
+        }
+    )
+
+
+class Scenario:
+    def __init__(self, client, directory, name):
+        self.client, self.directory, self.name = client, directory, name
+        self._indices = itertools.count()
+
+    def write_files(self, tables, suffix="parquet"):
+        paths = [self.directory / f"{self.name}-{next(self._indices)}.{suffix}" for _ in tables]
+        for table, path in zip(tables, paths, strict=True):
+            getattr(table, f"to_{suffix}")(path, index=False)
+        return paths
+
+    def import_tables(self, tables, options=SHARED, dataset="", suffix="parquet", **arguments):
+        paths = self.write_files(tables, suffix)
+        return self.client.import_files(self.name + dataset, paths, options, **arguments)
+
+    def import_selection(self, tables, label, query, options=COMMON, dataset="-own", **arguments):
+        """Import the selected rows as files of their own."""
+        others = [name for name in LABELS if name != label]
+        tables = [table.query(query).dropna(subset=label).drop(columns=others) for table in tables]
+        self.import_tables(tables, replace(options, label_column=label), dataset, **arguments)
+
+    def train_model(self, dataset="", **options):
+        name = self.name + dataset
+        return self.client.train_model(name, name, l2="10/n", gap=GAP, **options)
+
+    def require_equal_jobs(self, label, where, **options):
+        actual = self.train_model(label_column=label, where=where, **options)
+        expected = self.train_model("-own", **options | {"warm_start": False})
+        assert actual.primal == pytest.approx(expected.primal, abs=GAP)
+        models = [self.client.download_model(item.model).metadata for item in (actual, expected)]
+        assert models[0].row_count == models[1].row_count
+        assert models[0].weight_sum == pytest.approx(models[1].weight_sum)
+        assert models[0].specification.hashing == models[1].specification.hashing
+        assert self.client.audit_version(self.name, "certified").is_valid
+        return actual
+
+
+@pytest.fixture
+def scenario(shared_client, tmp_path, unique_name):
+    return Scenario(shared_client, tmp_path, unique_name)
+
+
+SELECTIONS = [
+    ("click", {"market": "us"}, "market == 'us'"),
+    ("click", {"market": ["se"]}, "market == 'se'"),
+    ("click", ["market=de,", "slot=0,2"], "(market == 'de' or market.isna()) and slot != 1"),
+    ("view", {}, "slot >= 0"),
+    ("view", {"market": "se"}, "market == 'se'"),
+    ("conversion", {}, "slot >= 0"),
+    ("conversion", {"MARKET": ["us", "de"], "slot": 1}, "market in ('us', 'de') and slot == 1"),
+]
+
+
+@pytest.mark.parametrize(("label", "where", "query"), SELECTIONS)
+def test_selection_equals_a_separate_import(scenario, label, where, query):
+    tables = [create_logs(0), create_logs(1)]
+    scenario.import_tables(tables, replace(SHARED, weight_column="weight"))
+    scenario.import_selection(tables, label, query, replace(COMMON, weight_column="weight"))
+    version = scenario.require_equal_jobs(label, where)
+    client, name = scenario.client, scenario.name
+    assert client.audit_version(name, "certified", on_workers=True).is_valid
+
+    actual = client.evaluate_version(name, name, where=where, group_by="slot")
+    assert actual["objective"] == pytest.approx(version.primal, abs=1e-9)
+    paths = scenario.write_files([table.dropna(subset=label) for table in tables], "csv")
+    expected = evaluate_files(paths, client.download_model(name), group_column="slot", where=where)
+    for group, expected_group in zip(actual.pop("groups"), expected.pop("groups"), strict=True):
+        assert group == pytest.approx(expected_group, rel=1e-3)
+    assert actual == pytest.approx(expected | {"version": version.version}, rel=1e-3)
+
+
+@pytest.mark.parametrize(("label", "where", "query"), SELECTIONS[:2] + SELECTIONS[4:6])
+def test_warm_starts_follow_a_window_with_decay(scenario, label, where, query):
+    tables = [create_logs(hour, (hour, hour + 1), 1500) for hour in range(8)]
+    previous = {}
+    for stop in (6, 7, 8):
+        added = tables[stop - 1 : stop] if previous else tables[:stop]
+        scenario.import_tables(added, window="6h")
+        scenario.import_selection(added, label, query, window="6h")
+        version = scenario.require_equal_jobs(label, where, half_life="3h", warm_start=True)
+        partitions = scenario.client.read_trained_partitions(version)
+        current = {partition.name: partition for partition in partitions}
+        assert all(previous.get(name, current[name]) == current[name] for name in current)
+        previous = current
+    metrics = scenario.client.evaluate_version(scenario.name, scenario.name, where=where)
+    expected = scenario.client.evaluate_version(scenario.name, f"{scenario.name}-own")
+    assert metrics == pytest.approx(expected)
+
+
+def test_warm_start_may_change_its_conditions(scenario):
+    tables = [create_logs(0), create_logs(1)]
+    scenario.import_tables(tables)
+    scenario.train_model()
+    scenario.import_selection(tables, "click", "market == 'us'")
+    scenario.require_equal_jobs("click", "market=us", warm_start=True)
+    with pytest.raises(ConflictError, match="label_column is 'view', expected 'click'"):
+        scenario.train_model(label_column="view", warm_start=True)
+
+
+def test_partition_without_an_unexpired_selected_row_is_omitted(scenario):
+    old, new = create_logs(0, (0, 1)), create_logs(1, (2,))
+    old.loc[old.time == old.time.max(), "market"] = "us"
+    scenario.import_tables([old, new], window="2h")
+    scenario.import_selection([old, new], "click", "market == 'de'", window="2h")
+    scenario.require_equal_jobs("click", "market=de", half_life="1h")
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+def test_conditions_keep_the_sampling_rate(scenario, loss):
+    tables = [create_logs(0)]
+    scenario.import_tables(tables, negative_sampling_rate=0.25)
+    scenario.import_selection(tables, "click", "market == 'de'", negative_sampling_rate=0.25)
+    scenario.require_equal_jobs("click", "market=de", loss=loss)
+
+
+@pytest.mark.parametrize(("label", "where", "query"), SELECTIONS[3:6])
+def test_extra_label_weights_rows_by_their_sampling_probability(scenario, label, where, query):
+    table = create_logs(0)
+    table["weight"] = 1.0
+    scenario.import_tables(
+        [table], replace(SHARED, weight_column="weight"), negative_sampling_rate=0.25
+    )
+    table["weight"] = np.where(table.click, 1.0, 4.0)
+    scenario.import_selection([table], label, query, replace(COMMON, weight_column="weight"))
+    version = scenario.require_equal_jobs(label, where)
+    metrics = scenario.client.evaluate_version(scenario.name, scenario.name, where=where)
+    assert metrics["objective"] == pytest.approx(version.primal, abs=1e-9)
+
+
+def test_validation_dataset_has_the_same_selection(scenario):
+    for suffix, seed in (("", 0), ("-holdout", 1)):
+        tables = [create_logs(seed)]
+        scenario.import_tables(tables, dataset=suffix)
+        scenario.import_selection(tables, "view", "market == 'de'", dataset=f"-own{suffix}")
+    losses = []
+    for suffix, options in (("", {"label_column": "view", "where": "market=de"}), ("-own", {})):
+        name = scenario.name + suffix
+        version = scenario.client.train_model(
+            name, name, l2=["1/n", "30/n"], gap=GAP, validation_dataset=f"{name}-holdout", **options
+        )
+        job = scenario.client.get_job(version.job).job
+        losses.append([candidate.holdout_loss for candidate in job.candidates])
+    assert losses[0] == pytest.approx(losses[1], abs=1e-3)
+
+
+def test_import_on_workers_from_hive_directories(scenario, shared_import_directory):
+    table = create_logs(0).dropna(subset="market")
+    table.to_parquet(shared_import_directory / scenario.name, partition_cols="market", index=False)
+    scenario.client.import_files(scenario.name, scenario.name, SHARED, on_workers=True)
+    scenario.import_selection([table], "view", "market == 'de'")
+    scenario.require_equal_jobs("view", "market=de")
+
+
+def test_csv_and_parquet_files_have_the_same_attribute_values(scenario):
+    tables = [create_logs(0), create_logs(1)]
+    for table in tables:
+        table["is_mobile"], table["zip"] = table.slot == 0, np.where(table.slot == 1, "007", "x")
+    columns = ("is_mobile", "zip", "slot")
+    options = replace(SHARED, attribute_columns=columns, ignore_columns=columns)
+    scenario.import_tables(tables[:1], options)
+    scenario.import_tables(tables[1:], ReadOptions(), suffix="csv")
+    scenario.train_model()
+    counts = pd.concat(tables).slot.value_counts()
+    for where, slot in (
+        ({"is_mobile": True}, 0),
+        ("is_mobile=True", 0),
+        ("zip=007", 1),
+        ("slot=2", 2),
+    ):
+        metrics = scenario.client.evaluate_version(scenario.name, scenario.name, where=where)
+        assert metrics["row_count"] == counts[slot]
+
+
+def test_sparse_parquet_files_have_extra_columns(scenario):
+    table = create_logs(0)[["click", "view", "market"]]
+    table["indices"] = [[index % 7, 7 + index % 11] for index in range(len(table))]
+    options = ReadOptions(
+        label_column="click", extra_label_columns=("view",), attribute_columns=("market",)
+    )
+    scenario.import_tables([table], options)
+    scenario.import_tables(
+        [table.query("market == 'de'")], ReadOptions(label_column="view"), "-own"
+    )
+    version = scenario.require_equal_jobs("view", "market=de")
+    metrics = scenario.client.evaluate_version(scenario.name, scenario.name, where="market=de")
+    assert metrics["objective"] == pytest.approx(version.primal, abs=1e-9)
+
+
+def test_added_columns_are_missing_until_an_overwrite(scenario, caplog):
+    client, name = scenario.client, scenario.name
+    tables = [create_logs(0), create_logs(1)]
+    paths = scenario.write_files(tables)
+    plain = replace(COMMON, label_column="click", ignore_columns=("conversion", "view"))
+    client.import_files(name, paths[:1], plain)
+    scenario.train_model()
+    copy = scenario.write_files(tables[:1], "csv")
+    assert len(client.import_files(name, paths + copy, SHARED).partitions) == 2
+    scenario.train_model(warm_start=True)
+
+    def count_rows():
+        client.train_model(f"{name}-view", name, label_column="view", where="market=us")
+        return client.download_model(f"{name}-view").metadata.row_count
+
+    counts = [(table.market == "us").sum() for table in tables]
+    assert count_rows() == counts[1]
+    assert "1 of 2 partitions" in caplog.text
+    assert len(client.import_files(name, paths, overwrite=True).partitions) == 2
+    assert count_rows() == sum(counts)
+    assert not client.import_files(name, paths, overwrite=True).added
+
+
+def test_overwrite_stores_late_conversions(scenario):
+    table = create_logs(0)
+    (path,) = scenario.write_files([table])
+    scenario.client.import_files(scenario.name, path, SHARED)
+    table.loc[table.click.idxmin(), "conversion"] = 1
+    table.to_parquet(path)
+    with pytest.raises(ConflictError):
+        scenario.client.import_files(scenario.name, path)
+    assert len(scenario.client.import_files(scenario.name, path, overwrite=True).partitions) == 1
+    scenario.train_model(label_column="conversion")
+    metadata = scenario.client.download_model(scenario.name).metadata
+    assert metadata.row_count == table.conversion.count()
+
+
+def test_rows_with_and_without_extra_columns_do_not_count_twice(scenario):
+    tables = [create_logs(0)]
+    scenario.import_tables(tables)
+    plain = replace(COMMON, label_column="click", ignore_columns=("conversion", "view"))
+    scenario.import_tables(tables, plain, "-own")
+    with pytest.raises(InvalidInputError, match="count twice"):
+        scenario.client.train_model(scenario.name, [scenario.name, f"{scenario.name}-own"])
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"numeric_columns": ("price", "view")},
+        {"categorical_columns": ("view",)},
+        {"crosses": (("view", "site"),)},
+        {"weight_column": "view"},
+        {"offset_column": "view"},
+        {"label_column": "view"},
+    ],
+)
+def test_extra_label_has_no_other_role(scenario, changes):
+    with pytest.raises(InvalidInputError, match=r"extra label.*'view'|'view'.*extra label"):
+        scenario.import_tables([create_logs(0)], replace(SHARED, **changes))
+
+
+def test_labels_never_become_features(scenario):
+    client, name = scenario.client, scenario.name
+    scenario.import_tables([create_logs(0)], replace(SHARED, feature_columns=("click-price",)))
+    scenario.import_tables([create_logs(1)], ReadOptions(feature_columns=("view", "market-price")))
+    scenario.import_tables([create_logs(2).drop(columns="view")], ReadOptions())
+    expected = {("market",), ("slot",), ("site",), ("price",)}
+    assert client.get_dataset(name).specification.hashing.list_features() == expected
+    with pytest.raises(ConflictError, match="'slot' cannot be both an extra label and a feature"):
+        scenario.import_tables([create_logs(3)], ReadOptions(extra_label_columns=("slot",)))
+
+    scenario.import_tables([create_logs(0)], dataset="-all")
+    client.train_model(name, f"{name}-all", label_column="view")
+    options = dualgap.JobOptions(f"{name}-files", name, (), warm_start=True)
+    client.submit_job(options, scenario.write_files([create_logs(4)]))
+    assert client.wait_for_job(options.job_id).state == "certified"
+    hashing = client.download_model(name).metadata.specification.hashing
+    assert (hashing.label_column, hashing.list_features()) == ("view", {*expected, ("weight",)})
+
+
+@pytest.mark.parametrize(
+    ("column", "cell", "message"),
+    [
+        ("view", "maybe", r"line 9: column 'view' has 'maybe'"),
+        ("view", "inf", r"line 9: column 'view' has the label inf"),
+        ("market", "x" * 256, r"line 9: attribute column 'market' has over 255 bytes"),
+    ],
+)
+def test_invalid_cell_is_an_invalid_row(scenario, column, cell, message):
+    table = create_logs(0).astype({column: object})
+    table.loc[7, column] = cell
+    with pytest.raises(InvalidInputError, match=message):
+        scenario.import_tables([table], suffix="csv")
+    result = scenario.import_tables([table], replace(SHARED, max_invalid_rows=1), suffix="csv")
+    assert result.partitions[0].summary.row_count == len(table) - 1
