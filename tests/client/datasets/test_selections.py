@@ -77,7 +77,7 @@ class Scenario:
         assert models[0].row_count == models[1].row_count
         assert models[0].weight_sum == pytest.approx(models[1].weight_sum)
         assert models[0].specification.hashing == models[1].specification.hashing
-        assert self.client.audit_version(self.name, "certified").is_valid
+        assert self.client.audit_version(self.name, "certified").is_match
         return actual
 
 
@@ -104,13 +104,14 @@ def test_selection_equals_a_separate_import(scenario, label, where, query):
     scenario.import_selection(tables, label, query, replace(COMMON, weight_column="weight"))
     version = scenario.require_equal_jobs(label, where)
     client, name = scenario.client, scenario.name
-    assert client.audit_version(name, "certified", on_workers=True).is_valid
+    assert client.audit_version(name, "certified", on_workers=True).is_match
 
     actual = client.evaluate_version(name, name, where=where, group_by="slot")
     assert actual["objective"] == pytest.approx(version.primal, abs=1e-9)
     paths = scenario.write_files([table.dropna(subset=label) for table in tables], "csv")
     expected = evaluate_files(paths, client.download_model(name), group_column="slot", where=where)
     for group, expected_group in zip(actual.pop("groups"), expected.pop("groups"), strict=True):
+        assert group.pop("group") == expected_group.pop("group")
         assert group == pytest.approx(expected_group, rel=1e-3)
     assert actual == pytest.approx(expected | {"version": version.version}, rel=1e-3)
 
@@ -301,7 +302,9 @@ def test_labels_never_become_features(scenario):
     scenario.import_tables([create_logs(2).drop(columns="view")], ReadOptions())
     expected = {("market",), ("slot",), ("site",), ("price",)}
     assert client.get_dataset(name).specification.hashing.list_features() == expected
-    with pytest.raises(ConflictError, match="'slot' cannot be both an extra label and a feature"):
+    with pytest.raises(
+        InvalidInputError, match="'slot' cannot be both an extra label and a feature"
+    ):
         scenario.import_tables([create_logs(3)], ReadOptions(extra_label_columns=("slot",)))
 
     scenario.import_tables([create_logs(0)], dataset="-all")
