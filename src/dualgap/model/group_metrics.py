@@ -79,6 +79,6 @@ def _decode_group_name(name: bytes) -> str:
 def _report_group(metadata: ModelMetadata, name: str, sums: MetricSums) -> dict[str, Any]:
     fields = {"group": name, **metrics.report_metrics(metadata, sums)}
     del fields["objective"]  # The penalty belongs to no group.
-    if metadata.objective.loss == "logistic":
+    if metadata.objective.has_probabilities:
         fields |= metrics.report_calibration(sums.bins)
     return fields
