@@ -76,6 +76,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [hashing-version-4.md](hashing-version-4.md) | Column types, and keys that never reinterpret text | Current |
 | [hashing-trial.md](hashing-trial.md) | Hashing version 4 and the upgrade in hourly pipelines | Current. Two open finds are closed by changing-columns.md |
 | [hashing-conformance.md](hashing-conformance.md) | Checking hashing version 4 from its page alone | Current |
+| [selections.md](selections.md) | Extra labels, attributes and `--where` | Current |
 | [event-time.md](event-time.md) | `--time-column`, `--window` and half-lives in hours | Current |
 | [changing-columns.md](changing-columns.md) | `--feature-columns`, and adding a column or a cross | Current |
 | [scale-trial.md](scale-trial.md) | Sparse models, the feature sketch and changing columns on running clusters | Current |

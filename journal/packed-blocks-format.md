@@ -5,8 +5,8 @@ This is the design, in which "today" means the engine of commit a536513. Section
 | Status | Parts |
 |---|---|
 | Built as specified | The bytes (section 1) |
-| Built with changes | Times (sections 2 and 3): [event-time.md](event-time.md). Dictionaries and parts of files (4 and 8): [import-pipeline.md](import-pipeline.md). Numberings, records and scans (4 and 5): [feature-space.md](feature-space.md). The decoder, the pass and ranked copies (6 and 9): [row-pass.md](row-pass.md). The cache (7): [worker-cache.md](worker-cache.md). Blocks of formats 1 and 3 are converted at each load, not once |
-| Not built | `--where`, a job's choice of a label, and derived blocks. The codec handles extra labels and attributes, but no import writes them, and `Partition` has no fields for their names. The audit's comparison of `row_digests` |
+| Built with changes | Times (sections 2 and 3): [event-time.md](event-time.md). Dictionaries and parts of files (4 and 8): [import-pipeline.md](import-pipeline.md). Numberings, records and scans (4 and 5): [feature-space.md](feature-space.md). The decoder, the pass and ranked copies (6 and 9): [row-pass.md](row-pass.md). The cache (7): [worker-cache.md](worker-cache.md). Extra labels, attributes and selections (2 and 3): [selections.md](selections.md). Blocks of formats 1 and 3 are converted at each load, not once |
+| Not built | The audit's comparison of `row_digests` |
 
 [packed-blocks.md](packed-blocks.md) has the measurements, the rejected options and the prototype. [import-pipeline.md](import-pipeline.md) says why the import changed.
 [exchange-formats.md](exchange-formats.md) has a design for all that leaves a worker, most of which is not built. A part that the prototype did not run is marked *untried*.

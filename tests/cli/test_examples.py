@@ -233,3 +233,13 @@ def test_release_gate_refuses_a_miscalibrated_total_bin_or_group(
     command = [sys.executable, EXAMPLES / "release_gate.py", "0.7"]
     result = subprocess.run(command, input=json.dumps(metrics), capture_output=True, text=True)
     assert (result.returncode == 0) == is_released == ("validation failed" not in result.stderr)
+
+
+def test_markets_get_their_own_models(run_program, shared_client, tmp_path):
+    options = "--schema=logs --rows=20000 --hours=2 --files-per-hour=1"
+    run_program("dualgap", "generate", tmp_path / "logs", *options.split())
+    run_program(EXAMPLES / "markets.sh", tmp_path / "logs", "de")
+    row_count = (pandas.read_parquet(tmp_path / "logs").market == "de").sum()
+    for label in ("click", "conversion"):
+        metadata = shared_client.download_model(f"{label}-de").metadata
+        assert (metadata.specification.get_label_column(), metadata.row_count) == (label, row_count)
