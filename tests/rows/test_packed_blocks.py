@@ -15,11 +15,12 @@ from dualgap.rows.packed.dictionary import (
     decode_dictionary,
 )
 from dualgap.rows.packed.encoder import encode_block, encode_blocks
-from dualgap.rows.packed.layout import read_header, read_offsets
+from dualgap.rows.packed.layout import read_header
 from dualgap.rows.packed.reader import decode_block, read_attribute
 from dualgap.rows.sparse_rows import Attribute, concatenate_rows, select_rows, slice_rows
 from dualgap.schema.limits import MAX_FEATURE_COUNT
 from dualgap.synthetic.generator import GeneratorSettings, generate_partition
+from tests.rows.sections import read_offsets
 
 EXAMPLE_BLOCK = bytes.fromhex("""
     44 47 42 4b  04 00 00 00  99 87 94 01 7a 77 99 ba 0c a8 79 72 d5 3b 90 36

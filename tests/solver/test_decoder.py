@@ -12,7 +12,7 @@ from dualgap.rows.decay import Decay
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.packed.arrays import copy_with_checksum
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, assemble_dictionary, create_dictionary
-from dualgap.rows.packed.layout import HEADER_SIZE, read_offsets
+from dualgap.rows.packed.layout import HEADER_SIZE
 from dualgap.rows.sparse_rows import concatenate_rows
 from dualgap.solver.local import chunks
 from dualgap.solver.local.block_table import (
@@ -27,6 +27,7 @@ from dualgap.solver.local.block_table import (
 )
 from dualgap.solver.local.chunks import Visits, check_chunk, create_chunk, shuffle_chunk
 from dualgap.solver.local.decoder import decode_chunk, list_uncoded_items
+from tests.rows.sections import read_offsets
 
 FEATURE_COUNT = 20_000
 

@@ -1,13 +1,14 @@
 """Divides stored blocks into batches, and reads those for one scan."""
 
 import dataclasses
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import chain
 
-from dualgap.rows.packed.encoder import encode_block
+from dualgap.rows.packed.encoder import encode_blocks
 from dualgap.rows.packed.layout import read_header, require_valid
-from dualgap.rows.row_filter import filter_block
+from dualgap.rows.row_filter import RowFilter, filter_blocks
 from dualgap.rows.sampling import correct_rows
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.runtime.concurrency import map_concurrently, run_blocking
@@ -67,20 +68,28 @@ async def filter_stored_blocks(
 ) -> list[StoredBlock]:
     """Encode the selected rows of each block, unless its filter only selects a label."""
 
-    def filter_rows(block: Block, item: StoredBlock) -> StoredBlock:
-        row_filter, row_count = block.reference.row_filter, block.reference.row_count
-        if not (row_filter and item.dictionary):
-            return item
-        if row_count == read_header(item.content).row_count and not row_filter.sampling:
-            return item
-        rows = filter_block(item.content, item.dictionary, row_filter)
-        require_valid(rows.row_count == row_count, "its filter selects another number of rows")
+    def filter_run(row_filter: RowFilter, indices: list[int]) -> None:
+        dictionary = stored[indices[0]].dictionary
+        assert dictionary
+        contents = [stored[index].content for index in indices]
+        rows, counts = filter_blocks(contents, dictionary, row_filter)
+        expected_counts = [blocks[index].reference.row_count for index in indices]
+        require_valid(counts.tolist() == expected_counts, "its filter selects other rows")
         rows = dataclasses.replace(rows, attributes=())
-        return StoredBlock(encode_block(rows, item.dictionary), item.dictionary)
+        for index, block in zip(indices, encode_blocks(rows, dictionary, counts), strict=True):
+            filtered[index] = StoredBlock(bytes(block.content), dictionary)
 
-    if not any(block.reference.row_filter for block in blocks):
-        return stored
-    return await run_blocking(lambda: list(map(filter_rows, blocks, stored)))
+    # The blocks of a segment have the same columns and dictionary.
+    runs, filtered = defaultdict(list), list(stored)
+    for index, (block, (content, _)) in enumerate(zip(blocks, stored, strict=True)):
+        reference, row_filter = block.reference, block.reference.row_filter
+        if row_filter and (
+            row_filter.sampling or reference.row_count < read_header(content).row_count
+        ):
+            runs[row_filter, reference.location.blob].append(index)
+    for (row_filter, _), indices in runs.items():
+        await run_blocking(filter_run, row_filter, indices)
+    return filtered
 
 
 def pack_block(block: Block, stored: StoredBlock) -> PackedBlock:

@@ -1,7 +1,7 @@
 """A worker's part of the evaluation of a version on a stored dataset."""
 
-import dataclasses
-from itertools import groupby, starmap
+from collections.abc import Hashable, Sequence
+from itertools import groupby
 
 import numpy as np
 
@@ -24,8 +24,8 @@ from dualgap.operations.block_groups import (
 )
 from dualgap.operations.worker_operations import BlockMetrics, EvaluateVersion
 from dualgap.rows.labels import validate_labels
-from dualgap.rows.row_filter import filter_block, select_label
-from dualgap.rows.sparse_rows import Attribute, Rows, concatenate_rows, select_rows
+from dualgap.rows.row_filter import filter_blocks, select_label
+from dualgap.rows.sparse_rows import Attribute, Rows, select_rows
 from dualgap.runtime.concurrency import map_concurrently, run_blocking
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock
@@ -60,33 +60,23 @@ async def _evaluate_selection(
     """Only the selected rows are decoded."""
     first_id = request.blocks[0].block_id
 
-    def read_rows(block: Block, stored: StoredBlock) -> Rows:
-        row_filter = block.reference.row_filter
-        if stored.dictionary and row_filter:
-            rows = filter_block(stored.content, stored.dictionary, row_filter)
-            rows = select_label(rows, row_filter.label_index)
-        else:
-            rows = decode_stored_blocks([stored])
-        if block.decay and rows.times is not None:
-            rows = select_rows(rows, rows.times >= block.decay.min_interval)
-        index = request.group_indices[block.block_id - first_id] if request.group_indices else None
-        groups = Attribute((b"",), np.zeros(rows.row_count, np.int32))
-        if index is not None and rows.row_count:
-            groups = rows.attributes[index]
-        return dataclasses.replace(rows, times=None, attributes=(groups,))
-
     def sum_blocks(blocks: list[Block], stored: list[StoredBlock]) -> BlockMetrics:
         parts, groups = [], GroupSums(model, DEFAULT_BIN_COUNT)
         pairs = zip(blocks, stored, strict=True)
-        for rate, run in groupby(pairs, lambda pair: pair[0].negative_sampling_rate):
-            if (rows := concatenate_rows(list(starmap(read_rows, run)))).row_count:
-                if class_labels := model.metadata.class_labels:
-                    validate_labels(class_labels, rows.labels)
-                columns = model.compute_margins(rows), rows.labels, rows.weights
-                sums, columns = sum_sampled_metrics(model, columns, rate)
-                parts.append(sums)
-                if request.group_indices:
-                    groups.add_rows(*rows.attributes[0], columns)
+        for _, run in groupby(pairs, lambda pair: _get_run_key(pair[0])):
+            (block, *_), contents = zip(*run, strict=True)
+            if not (rows := _read_selected_rows(block, contents)).row_count:
+                continue
+            if class_labels := model.metadata.class_labels:
+                validate_labels(class_labels, rows.labels)
+            columns = model.compute_margins(rows), rows.labels, rows.weights
+            sums, columns = sum_sampled_metrics(model, columns, block.negative_sampling_rate)
+            parts.append(sums)
+            if request.group_indices:
+                index = request.group_indices[block.block_id - first_id]
+                missing = Attribute((b"",), np.zeros(rows.row_count, np.int32))
+                values, indices = missing if index is None else rows.attributes[index]
+                groups.add_rows(values, indices, columns)
         return BlockMetrics(model.metadata, merge_metric_sums(parts), groups.get_sums())
 
     async def sum_batch(blocks: list[Block]) -> BlockMetrics:
@@ -104,6 +94,24 @@ async def _evaluate_selection(
         results += await map_concurrently(sum_batch, batches, threads.count + 1)
         results = [await run_blocking(merge_results, results)]
     return results[0]
+
+
+def _get_run_key(block: Block) -> Hashable:
+    """The blocks of a segment have the same columns and dictionary."""
+    reference = block.reference
+    return reference.location.blob, reference.row_filter, block.negative_sampling_rate, block.decay
+
+
+def _read_selected_rows(first_block: Block, stored: Sequence[StoredBlock]) -> Rows:
+    """stored have the run key of first_block."""
+    row_filter, dictionary = first_block.reference.row_filter, stored[0].dictionary
+    if not (row_filter and dictionary):  # Blocks of earlier formats have no extra columns.
+        return decode_stored_blocks(stored)
+    rows, _ = filter_blocks([item.content for item in stored], dictionary, row_filter)
+    rows = select_label(rows, row_filter.label_index)
+    if first_block.decay and rows.times is not None:
+        return select_rows(rows, rows.times >= first_block.decay.min_interval)
+    return rows
 
 
 def _sum_batch(

@@ -9,7 +9,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
-from itertools import chain
+from itertools import chain, islice
 from typing import Any, NamedTuple
 
 import msgspec
@@ -24,8 +24,8 @@ from dualgap.rows.blocks import split_into_blocks
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.packed.encoder import encode_blocks
 from dualgap.rows.packed.layout import MAX_BLOCK_ROW_COUNT
-from dualgap.rows.row_filter import RowFilter, filter_block, select_label
-from dualgap.rows.sparse_rows import Rows, concatenate_rows, take_rows
+from dualgap.rows.row_filter import RowFilter, filter_blocks, select_label
+from dualgap.rows.sparse_rows import Rows, concatenate_rows, select_rows, take_rows
 from dualgap.rows.summary import RowSummary, summarize_intervals, summarize_rows
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
 from dualgap.storage.blob_client import BlobClient, BlobRange
@@ -41,8 +41,7 @@ logger = logging.getLogger(__name__)
 MAX_READ_AMPLIFICATION = 8
 # The new blocks of this many stored bytes form one segment. Their rows are in memory together.
 BATCH_BYTE_COUNT = 2**26
-# Referenced rows are decoded for their summaries in runs of this many.
-SUMMARY_ROW_COUNT = 2**16
+RUN_BYTE_COUNT = 2**22
 MIN_COPIED_BLOCK_ROW_COUNT = 256
 FILTER_TIMEOUT = 10.0
 NO_HOLDER = -1
@@ -174,21 +173,20 @@ def _is_referenced(block: Block, selected_count: int) -> bool:
 
 
 def _filter_blocks(request: FilterBlocks, stored: Sequence[StoredBlock]) -> FilteredBlocks:
-    label_index, counts, totals = request.row_filter.label_index, [], []
-    referenced, copied, pending_count = list[Rows](), list[Rows](), 0
-    for block, (content, dictionary) in zip(request.blocks, stored, strict=True):
-        assert dictionary  # Only blocks of format 4 have extra columns.
-        rows = filter_block(content, dictionary, request.row_filter)
-        counts.append((rows.row_count, rows.nonzero_count))
-        if _is_referenced(block, rows.row_count):
-            referenced.append(dataclasses.replace(rows, attributes=()))
-            pending_count += rows.row_count
-        elif rows.row_count:  # The copy releases the arrays that were sized for all rows.
-            rows = dataclasses.replace(rows, attributes=())
-            copied.append(_decode_rows(_encode_rows(rows)))
-        if referenced and (pending_count >= SUMMARY_ROW_COUNT or block is request.blocks[-1]):
-            totals.append(_summarize_selection(concatenate_rows(referenced), label_index))
-            referenced, pending_count = [], 0
+    dictionary, contents = stored[0].dictionary, (item.content for item in stored)
+    assert dictionary  # Only blocks of format 4 have extra columns.
+    row_filter, counts, totals, copied = request.row_filter, list[tuple[int, int]](), [], []
+    for run in split_blocks(request.blocks, RUN_BYTE_COUNT):
+        rows, row_counts = filter_blocks([*islice(contents, len(run))], dictionary, row_filter)
+        rows, bounds = dataclasses.replace(rows, attributes=()), np.append(0, row_counts.cumsum())
+        nonzero_counts = np.diff(rows.binary_offsets[bounds] + rows.valued_offsets[bounds])
+        counts += zip(row_counts.tolist(), nonzero_counts.tolist(), strict=True)
+        is_referenced = np.repeat(list(map(_is_referenced, run, row_counts)), row_counts)
+        if not is_referenced.all():
+            copied.append(select_rows(rows, ~is_referenced))
+        if is_referenced.any():
+            rows = rows if is_referenced.all() else select_rows(rows, is_referenced)
+            totals.append(_summarize_selection(rows, row_filter.label_index))
     return FilteredBlocks(counts, totals, _encode_rows(concatenate_rows(copied)))
 
 

@@ -1,5 +1,6 @@
 """Encodes rows as a block. Equal rows and an equal dictionary give equal bytes."""
 
+from itertools import pairwise
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from dualgap.errors import InvalidInputError
 from dualgap.rows.packed import layout
 from dualgap.rows.packed.dictionary import Dictionary
-from dualgap.rows.sparse_rows import Rows, slice_rows
+from dualgap.rows.sparse_rows import Attribute, Rows
 from dualgap.rows.views import view_read_only
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 
@@ -34,20 +35,27 @@ def encode_block(rows: Rows, dictionary: Dictionary) -> bytes:
     return bytes(block.content)
 
 
-def encode_blocks(rows: Rows, dictionary: Dictionary, rows_per_block: int) -> list[EncodedBlock]:
-    """Like encode_block for each rows_per_block rows, but with one kernel call for all."""
-    assert 1 <= rows.row_count <= layout.MAX_BLOCK_ROW_COUNT
-    assert rows.nonzero_count <= layout.MAX_BLOCK_NONZERO_COUNT
+def encode_blocks(
+    rows: Rows, dictionary: Dictionary, rows_per_block: int | NDArray[np.int64]
+) -> list[EncodedBlock]:
+    """Like encode_block, with one kernel call for all. rows_per_block may list each block's."""
+    if isinstance(rows_per_block, np.ndarray):
+        first_rows = np.append(0, rows_per_block.cumsum())
+    else:
+        first_rows = np.append(np.arange(0, rows.row_count, rows_per_block), rows.row_count)
+    offsets, row_counts = rows.binary_offsets + rows.valued_offsets, np.diff(first_rows)
+    assert first_rows[-1] == rows.row_count > 0
+    assert 1 <= row_counts.min() <= row_counts.max() <= layout.MAX_BLOCK_ROW_COUNT
+    assert np.diff(offsets[first_rows]).max() <= layout.MAX_BLOCK_NONZERO_COUNT
     kernels, column_count = _import_kernels(), len(dictionary.columns)
     base_margins = np.zeros(rows.row_count) if rows.base_margins is None else rows.base_margins
     fields = np.stack([rows.labels, *rows.extra_labels, rows.weights, base_margins])
-    words, ranges = _encode_attributes(rows, rows_per_block)
+    words, ranges = _encode_attributes(rows, first_rows.tolist())
     block_count, attribute_count, _ = ranges.shape
     assert len(fields) - 2 <= layout.MAX_LABEL_COUNT
     assert attribute_count <= layout.MAX_ATTRIBUTE_COUNT
 
     # Both sizes are upper bounds. Only the written pages occupy memory.
-    offsets = rows.binary_offsets + rows.valued_offsets
     capacity = min(offsets[-1], layout.TILE_ROW_COUNT * np.diff(offsets).max())
     row_size = 24 + 11 * len(fields) + 3 * column_count
     size = 4 * rows.nonzero_count + 10 * len(rows.values) + 8 * np.diff(ranges).sum()
@@ -59,7 +67,7 @@ def encode_blocks(rows: Rows, dictionary: Dictionary, rows_per_block: int) -> li
         tuple(map(view_read_only, entries)),
         fields,
         (words, ranges),
-        rows_per_block,
+        first_rows,
         kernels.create_tables(dictionary),
         kernels.create_tile(capacity, column_count),
         output,
@@ -78,49 +86,52 @@ def encode_blocks(rows: Rows, dictionary: Dictionary, rows_per_block: int) -> li
     return blocks
 
 
-def _encode_attributes(rows: Rows, rows_per_block: int) -> tuple[Any, NDArray[np.int64]]:
+def _encode_attributes(rows: Rows, first_rows: list[int]) -> tuple[Any, NDArray[np.int64]]:
     """Return the words of all sections, and by block and attribute a start and a stop in them."""
-    starts = range(0, rows.row_count, rows_per_block)
-    columns: list[NDArray[Any]] = [] if rows.times is None else [rows.times]
-    columns += (attribute.indices for attribute in rows.attributes)
-    if all(column.min() == column.max() for column in columns):
-        # Such sections do not depend on the row count, so all blocks share them.
-        parts = [slice_rows(rows, 0, 1)]
-    else:
-        parts = [slice_rows(rows, start, start + rows_per_block) for start in starts]
-    sections = [section for part in parts for section in _encode_block_attributes(part)]
-    bounds = np.cumsum([0, *map(len, sections)]) // 8
-    ranges = np.empty((len(starts), len(columns), 2), np.int64)
-    ranges[:] = np.stack([bounds[:-1], bounds[1:]], 1).reshape(len(parts), len(columns), 2)
+    attributes = list(map(_sort_values, rows.attributes))
+    if rows.times is not None:
+        is_constant = rows.times.min() == rows.times.max()
+        times, ranks = np.unique(rows.times[: 1 if is_constant else None], return_inverse=True)
+        values = tuple(time.to_bytes(8, "little", signed=True) for time in times.tolist())
+        attributes.insert(0, Attribute(values, ranks.astype(np.int32)))
+    ranges = np.empty((len(first_rows) - 1, len(attributes), 2), np.int64)
+    sections, word_count = list[bytes](), 0
+    for index, (values, indices) in enumerate(attributes):
+        # A section with one value does not depend on the row count, so all blocks share it.
+        added = _encode_sections(values, indices, [0, 1] if len(values) == 1 else first_rows)
+        bounds = word_count + np.cumsum([0, *map(len, added)]) // 8
+        ranges[:, index] = np.stack([bounds[:-1], bounds[1:]], 1)
+        sections, word_count = sections + added, bounds[-1]
     return np.frombuffer(b"".join(sections), np.int64), ranges
 
 
-def _encode_block_attributes(rows: Rows) -> list[bytes]:
-    """Return the sections of the time and of the attributes, with checksums of 0."""
-    sections = []
-    if rows.times is not None:
-        times, indices = np.unique(rows.times, return_inverse=True)
-        values = [time.to_bytes(8, "little", signed=True) for time in times.tolist()]
-        sections.append(_encode_attribute(values, indices))
-    for attribute in rows.attributes:
-        used = np.flatnonzero(np.bincount(attribute.indices)).tolist()
-        used.sort(key=attribute.values.__getitem__)
-        ranks = np.empty(len(attribute.values), np.uint32)
-        ranks[used] = np.arange(len(used))
-        values = [attribute.values[index] for index in used]
-        sections.append(_encode_attribute(values, ranks[attribute.indices]))
+def _sort_values(attribute: Attribute) -> Attribute:
+    order = sorted(range(len(attribute.values)), key=attribute.values.__getitem__)
+    ranks = np.argsort(order).astype(np.int32)
+    return Attribute(tuple(attribute.values[index] for index in order), ranks[attribute.indices])
+
+
+def _encode_sections(
+    values: tuple[bytes, ...], indices: NDArray[np.int32], first_rows: list[int]
+) -> list[bytes]:
+    """Return one attribute's section for each block, with a checksum of 0. values ascend."""
+    pack_indices, sections, tables = _import_kernels().pack_indices, [], dict[bytes, bytes]()
+    is_used = np.empty(len(values), bool)
+    packed = np.empty(4 * len(indices) + 16, np.uint8)
+    for start, stop in pairwise(first_rows):
+        size = pack_indices(indices[start:stop], is_used, packed)
+        if (key := is_used.tobytes()) not in tables:
+            tables[key] = _encode_values([values[index] for index in np.flatnonzero(is_used)])
+        section = tables[key] + packed[:size].tobytes()
+        sections.append(section + bytes(-len(section) % 8))
     return sections
 
 
-def _encode_attribute(values: list[bytes], indices: NDArray[Any]) -> bytes:
+def _encode_values(values: list[bytes]) -> bytes:
     if len(values) > layout.MAX_ATTRIBUTE_VALUE_COUNT:
         raise InvalidInputError(
             f"a block has {len(values):,} values of one attribute or time intervals; the limit is "
             f"{layout.MAX_ATTRIBUTE_VALUE_COUNT:,}"
         )
-    packed = np.empty(2 * len(indices) + 16, np.uint8)
-    packed_size = _import_kernels().pack_indices(indices.astype(np.uint32), packed)
     table = b"".join(bytes([len(value)]) + value for value in values)
-    header = bytes(8) + len(values).to_bytes(4, "little")
-    section = header + table + packed[:packed_size].tobytes()
-    return section + bytes(-len(section) % 8)
+    return bytes(8) + len(values).to_bytes(4, "little") + table

@@ -287,7 +287,7 @@ def encode_sections(
     entries: tuple[Any, ...],
     fields: NDArray[np.float64],
     attributes: tuple[NDArray[np.int64], Integers],
-    rows_per_block: int,
+    first_rows: Integers,
     tables: Tables,
     tile: _Tile,
     output: NDArray[np.uint8],
@@ -303,8 +303,7 @@ def encode_sections(
     binary_offsets, binary, valued_offsets, valued, values = entries
     (words, ranges), address = attributes, get_array_address(output)
     for block in range(len(headers)):
-        first = block * rows_per_block
-        stop = min(first + rows_per_block, fields.shape[1])
+        first, stop = first_rows[block], first_rows[block + 1]
         section_count = (stop - first - 1) // TILE_ROW_COUNT + 1 + ranges.shape[1]
         offsets, section = create_pointer(address + HEADER_SIZE, np.uint32), 0
         position = address + _compute_sections_start(section_count)
@@ -334,8 +333,19 @@ def encode_sections(
 
 
 @compile_kernel()
-def pack_indices(indices: NDArray[np.uint32], output: NDArray[np.uint8]) -> int:
-    """Return the size of the packed array."""
+def pack_indices(indices: NDArray[np.int32], is_used: Any, output: NDArray[np.uint8]) -> int:
+    """Flag the indices that occur, and replace each by its rank among those.
+
+    Return the size of their packed array.
+    """
+    is_used[:] = False
+    for index in indices:
+        is_used[index] = True
+    ranks, rank = np.empty(len(is_used), np.int32), 0
+    for index in range(len(is_used)):
+        ranks[index], rank = rank, rank + is_used[index]
+    for row in range(len(indices)):
+        indices[row] = ranks[indices[row]]
     start = get_array_address(output)
     return pack_array(start, get_array_address(indices), len(indices)) - start
 

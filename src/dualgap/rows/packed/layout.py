@@ -4,7 +4,6 @@ import struct
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.schema.limits import MAX_FEATURE_COUNT
@@ -87,19 +86,6 @@ def read_header(buffer: bytes | memoryview) -> BlockHeader:
         "a field of its header is out of range",
     )
     return header
-
-
-def read_offsets(buffer: bytes | memoryview, header: BlockHeader) -> NDArray[np.int64]:
-    """Return a checked copy of the offset of each section, and then byte_count."""
-    offsets = np.frombuffer(buffer, "<u4", header.section_count + 1, HEADER_SIZE).astype(np.int64)
-    require_valid(
-        offsets[0] == compute_sections_start(header.section_count)
-        and offsets[-1] == header.byte_count
-        and (np.diff(offsets) > 8).all()
-        and not (offsets % 8).any(),
-        "the offset of a section is out of range",
-    )
-    return offsets
 
 
 def require_valid(is_valid: bool | np.bool_, cause: str) -> None:

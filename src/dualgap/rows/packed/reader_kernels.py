@@ -14,7 +14,9 @@ from dualgap.rows.packed.arrays import (
     unpack_numbers,
 )
 from dualgap.rows.packed.layout import (
+    HEADER_SIZE,
     LIST_COUNT,
+    MAX_ATTRIBUTE_VALUE_COUNT,
     MAX_WIDTH,
     TIER_BASES,
     TIER_COUNT,
@@ -25,6 +27,10 @@ from dualgap.rows.packed.layout import (
 from dualgap.runtime.intrinsics import create_pointer, get_array_address, load_word
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 
+# A block is its address, and then these fields of its header.
+ADDRESS, SEED, BYTE_COUNT, ROW_COUNT, NONZERO_COUNT, FEATURE_COUNT, MAX_TILE_NONZERO_COUNT = range(
+    7
+)
 _MAX_NUMBER_WIDTH = 16
 # It exceeds every feature, and replaces an item that has none.
 _INVALID_FEATURE = 2**31 - 1
@@ -54,8 +60,8 @@ def _read_numbers(position: int, end: int, table: Any, codes: Any, target: Any, 
     return unpack_numbers(position, addresses[0], addresses[1], addresses[2], count)
 
 
-@compile_kernel()
-def copy_section(section: int, byte_count: int, seed: int, content: NDArray[np.uint8]) -> bool:
+@compile_inline_kernel
+def _copy_section(section: int, byte_count: int, seed: int, content: NDArray[np.uint8]) -> bool:
     """Copy the content of the section at that address, and return whether its checksum matches."""
     checksum = copy_with_checksum(
         get_array_address(content), section + 8, byte_count // 8 - 1, seed
@@ -64,11 +70,57 @@ def copy_section(section: int, byte_count: int, seed: int, content: NDArray[np.u
 
 
 @compile_kernel()
-def unpack_indices(content: NDArray[np.uint8], start: int, stop: int, count: int) -> Any:
-    """Return the packed array at content[start:stop], or an empty one if it is invalid."""
-    indices, address = np.empty(count + BUFFER_PADDING, np.int32), get_array_address(content)
-    end = _read_array(address + start, address + stop, get_array_address(indices), count, 0)
-    return indices[: count if end else 0]
+def _read_offsets(block: NDArray[np.int64], attribute_count: int) -> NDArray[np.int64]:
+    """Return the offset of each section and the block's size, or none if one is out of range."""
+    section_count = -(-block[ROW_COUNT] // TILE_ROW_COUNT) + attribute_count
+    offsets = np.empty(section_count + 1, np.int64)
+    table = create_pointer(block[ADDRESS] + HEADER_SIZE, np.uint32)
+    is_valid = True
+    for index in range(len(offsets)):
+        offsets[index] = table[index]
+        is_valid &= offsets[index] % 8 == 0 and (
+            index == 0 or offsets[index] > offsets[index - 1] + 8
+        )
+    is_valid &= offsets[0] == HEADER_SIZE + 8 * (section_count // 2 + 1)
+    return offsets[: len(offsets) if is_valid and offsets[-1] == block[BYTE_COUNT] else 0]
+
+
+@compile_kernel()
+def decode_attribute(blocks: NDArray[np.int64], attribute_count: int, index: int) -> Any:
+    """Return whether all blocks are valid, their tables of values, the bounds of those tables, and
+    each row's index in its block's table.
+    """
+    sections, bounds = np.empty((len(blocks), 3), np.int64), np.zeros(len(blocks) + 1, np.int64)
+    indices = np.empty(blocks[:, ROW_COUNT].sum() + BUFFER_PADDING, np.int32)
+    for block in range(len(blocks)):
+        offsets = _read_offsets(blocks[block], attribute_count)
+        if len(offsets) == 0:
+            return False, np.empty(0, np.uint8), bounds, indices
+        section = len(offsets) - 1 - attribute_count + index
+        sections[block, 0] = blocks[block, ADDRESS] + offsets[section]
+        sections[block, 1] = offsets[section + 1] - offsets[section]
+        sections[block, 2] = blocks[block, SEED] + section
+    tables = np.empty(sections[:, 1].sum(), np.uint8)
+    content = np.zeros(sections[:, 1].max() + BUFFER_PADDING, np.uint8)
+    address, first_row = get_array_address(content), 0
+    for block in range(len(blocks)):
+        size, row_count = sections[block, 1], blocks[block, ROW_COUNT]
+        if not _copy_section(sections[block, 0], size, sections[block, 2], content):
+            return False, tables, bounds, indices
+        value_count, position = load_word(address) & 0xFFFFFFFF, 4
+        for _ in range(min(value_count, MAX_ATTRIBUTE_VALUE_COUNT)):
+            position += 1 + content[position] if position < size else 0
+        target = get_array_address(indices) + 4 * first_row
+        if (
+            value_count > MAX_ATTRIBUTE_VALUE_COUNT
+            or not _read_array(address + position, address + size - 8, target, row_count, 0)
+            or indices[first_row : first_row + row_count].max() >= value_count
+        ):
+            return False, tables, bounds, indices
+        for offset in range(position - 4):
+            tables[bounds[block] + offset] = content[4 + offset]
+        bounds[block + 1], first_row = bounds[block] + position - 4, first_row + row_count
+    return True, tables[: bounds[-1]], bounds, indices[:first_row]
 
 
 @compile_inline_kernel
@@ -102,24 +154,19 @@ def _is_valid_row(binary: Any, valued: Any, feature_count: int) -> bool:
 
 
 @compile_kernel()
-def decode_tiles(
-    address: int,
+def _decode_tiles(
+    block: NDArray[np.int64],
     offsets: NDArray[np.int64],
-    header: tuple[int, int, int, int],
     dictionary: tuple[Any, Any, Any],
     selected: NDArray[np.bool_],
     label_index: int,
     entries: tuple[Any, ...],
     fields: NDArray[np.float64],
-) -> bool:
-    """Decode the selected rows, and return whether their tiles and their features are valid.
-
-    header is the seed, nonzero_count, feature_count and max_tile_nonzero_count. dictionary is the
-    number table, the columns and the features. entries are the first five arrays of Rows, with
-    space for nonzero_count entries and the columns of one row. fields receives the labels, the
-    weights and the offsets. Rows that lack the extra label label_index are removed from selected.
-    """
-    seed, nonzero_count, feature_count, capacity = header
+    output_row: int,
+) -> int:
+    """Append one block's selected rows to output_row rows. Return the new count, or -1."""
+    address, seed, feature_count = block[ADDRESS], block[SEED], block[FEATURE_COUNT]
+    capacity = block[MAX_TILE_NONZERO_COUNT]
     table, column_features, features = dictionary
     binary_offsets, binary, valued_offsets, valued, values = entries
     max_count = capacity + TILE_ROW_COUNT + BUFFER_PADDING
@@ -129,21 +176,22 @@ def decode_tiles(
     counts, codes = np.empty((LIST_COUNT, TILE_ROW_COUNT), np.uint32), lists[0].copy()
     numbers = np.empty((len(fields) + len(column_features), TILE_ROW_COUNT))
     ones, cursors = np.empty(len(column_features), np.uint32), np.empty(LIST_COUNT, np.int64)
-    binary_offsets[0] = valued_offsets[0] = output_row = binary_end = valued_end = 0
+    binary_end, valued_end = binary_offsets[output_row], valued_offsets[output_row]
+    max_end = binary_end + valued_end + block[NONZERO_COUNT]
     for tile, start in enumerate(range(0, len(selected), TILE_ROW_COUNT)):
         size = min(TILE_ROW_COUNT, len(selected) - start)
         if not selected[start : start + size].any():
             continue
         byte_count = offsets[tile + 1] - offsets[tile]
-        if not copy_section(address + offsets[tile], byte_count, seed + tile, content):
-            return False
+        if not _copy_section(address + offsets[tile], byte_count, seed + tile, content):
+            return -1
         position = get_array_address(content)
         end = position + byte_count - 8
         for kind in range(LIST_COUNT):
             position = _read_array(position, end, get_array_address(counts[kind]), size, 0)
             count: Any = np.int64(counts[kind, :size].sum())
             if position == 0 or count > capacity:
-                return False
+                return -1
             items, base = lists[kind], TIER_BASES[kind] if kind < TIER_COUNT else 0
             position = _read_array(position, end, get_array_address(items), count, base)
             for entry in range(count if kind != UNCODED else 0):
@@ -156,7 +204,7 @@ def decode_tiles(
         for field in range(len(numbers)):
             position = _read_numbers(position, end, table, codes, numbers[field], size)
         if not end - 8 < position <= end:
-            return False
+            return -1
 
         cursors[:] = 0
         for row in range(size):
@@ -168,8 +216,8 @@ def decode_tiles(
                 selected[start + row] = False
             if not selected[start + row]:
                 continue
-            if binary_end + valued_end + list_count > nonzero_count:
-                return False
+            if binary_end + valued_end + list_count > max_end:
+                return -1
             valued_start, entry = valued_end, cursors[VALUED] - counts[VALUED, row]
             one_count = 0
             for column in range(len(column_features) + 1):
@@ -195,9 +243,43 @@ def decode_tiles(
                 count = _merge_into(target, count, source, np.int64(counts[kind, row]))
             row_binary = binary[binary_end : binary_end + count]
             if not _is_valid_row(row_binary, valued[valued_start:valued_end], feature_count):
-                return False
+                return -1
             for field in range(len(fields)):
                 fields[field, output_row] = numbers[field, row]
             output_row, binary_end = output_row + 1, binary_end + count
             binary_offsets[output_row], valued_offsets[output_row] = binary_end, valued_end
+    return output_row
+
+
+@compile_kernel()
+def decode_blocks(
+    blocks: NDArray[np.int64],
+    attribute_count: int,
+    dictionary: tuple[Any, Any, Any],
+    selected: NDArray[np.bool_],
+    label_index: int,
+    entries: tuple[Any, ...],
+    fields: NDArray[np.float64],
+) -> bool:
+    """Decode the selected rows, and return whether their tiles and their features are valid.
+
+    dictionary is the number table, the columns and the features. entries are the first five arrays
+    of Rows, with space for all nonzeros and the columns of one row. fields receives the labels, the
+    weights and the offsets. Rows that lack the extra label label_index are removed from selected.
+    """
+    binary_offsets, _, valued_offsets, _, _ = entries
+    binary_offsets[0] = valued_offsets[0] = 0
+    row_count: Any = np.int64(0)
+    first_row = max_end = 0
+    for block in blocks:
+        flags = selected[first_row : first_row + block[ROW_COUNT]]
+        offsets = _read_offsets(block, attribute_count)
+        if len(offsets) == 0:
+            return False
+        row_count = _decode_tiles(
+            block, offsets, dictionary, flags, label_index, entries, fields, row_count
+        )
+        first_row, max_end = first_row + len(flags), max_end + block[NONZERO_COUNT]
+        if row_count < 0 or binary_offsets[row_count] + valued_offsets[row_count] > max_end:
+            return False
     return True
