@@ -205,8 +205,6 @@ def test_the_command_prints_bins_and_groups(grouped_files, tmp_path, capsys):
     assert len(bins) == 4 and groups[1].split()[:2] == ["de", str(fields["groups"][0]["row_count"])]
     assert main([*command, "--group-by", "region"]) == 2
     assert "region" in capsys.readouterr().err
-    assert main(["evaluate", "--dataset", "rows", "--model", "clicks", *options]) == 2
-    assert "--group-by needs FILE" in capsys.readouterr().err
 
 
 def test_auc_of_a_large_group_is_exact_among_many_groups(tmp_path):

@@ -8,7 +8,6 @@ from dualgap.cli.dataset import describe_dataset, print_dry_run
 from dualgap.cli.output import print_record
 from dualgap.cli.progress import print_message
 from dualgap.cli.read_options import (
-    add_extra_column_arguments,
     add_input_arguments,
     get_read_options,
 )
@@ -57,7 +56,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add_client_arguments(parser)
     add_input_arguments(parser)
-    add_extra_column_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:

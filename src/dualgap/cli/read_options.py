@@ -72,6 +72,8 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         ("--categorical-columns", "columns of numbers that are identifiers"),
         ("--string-columns", "categorical columns whose text is never parsed as another type"),
         ("--ignore-columns", "columns that are not features"),
+        ("--extra-label-columns", "other labels that an import stores; they are never features"),
+        ("--attribute-columns", "columns whose values an import stores, for --where"),
     ):
         tables.add_argument(
             option, metavar="COLUMNS", type=_split_columns, action="extend", help=description
@@ -138,16 +140,6 @@ def add_input_arguments(parser: argparse.ArgumentParser) -> None:
         help=f"round event times down to a multiple of this (default: {DEFAULT_TIME_RESOLUTION})",
     )
     add_read_arguments(parser)
-
-
-def add_extra_column_arguments(parser: argparse.ArgumentParser) -> None:
-    for option, description in (
-        ("--extra-label-columns", "other labels, for train --label-column; they are no features"),
-        ("--attribute-columns", "store these columns' values, for --where and --group-by"),
-    ):
-        parser.add_argument(
-            option, metavar="COLUMNS", type=_split_columns, action="extend", help=description
-        )
 
 
 def add_where_argument(parser: argparse.ArgumentParser) -> None:

@@ -15,7 +15,6 @@ from dualgap.cli.client_options import add_client_arguments, create_client, get_
 from dualgap.cli.output import print_record
 from dualgap.cli.progress import display_progress, print_message
 from dualgap.cli.read_options import (
-    add_extra_column_arguments,
     add_input_arguments,
     add_where_argument,
     get_read_options,
@@ -107,7 +106,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add_client_arguments(parser)
     add_input_arguments(parser)
-    add_extra_column_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:

@@ -133,7 +133,6 @@ class OpenBlocks:
             file.release_pages()
 
     async def _open_batch(self, blocks: Sequence[Block], is_first: bool) -> None:
-        keys = [block.key for block in blocks]
         locations = [block.reference.location for block in blocks]
         cache_keys = [block.cache_key for block in blocks]
         stored = await self._cache.read_blocks(locations, READ_TIMEOUT, cache_keys)

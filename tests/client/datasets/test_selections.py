@@ -309,7 +309,7 @@ def test_labels_never_become_features(scenario):
 
     scenario.import_tables([create_logs(0)], dataset="-all")
     client.train_model(name, f"{name}-all", label_column="view")
-    options = dualgap.JobOptions(f"{name}-files", name, (), warm_start=True)
+    options = dualgap.create_job_options(name, (), warm_start=True)
     client.submit_job(options, scenario.write_files([create_logs(4)]))
     assert client.wait_for_job(options.job_id).state == "certified"
     hashing = client.download_model(name).metadata.specification.hashing

@@ -176,7 +176,7 @@ def test_audit_compares_a_first_version_with_the_starting_weights(
 
 
 def test_audit_detects_other_rows(shared_client, audited_version, monkeypatch):
-    def negate_labels(content, dictionary):
+    def negate_labels(content, dictionary, _label_index):
         rows = decode_block(content, dictionary)
         return pack_rows(dataclasses.replace(rows, labels=1 - rows.labels), dictionary)
 
