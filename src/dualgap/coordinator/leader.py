@@ -46,6 +46,7 @@ LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys([api.GetStatus, api.GetJob], Access.READER),
     **dict.fromkeys([api.OpenImport, api.AnnounceBlocks, api.CloseImport], Access.OPERATOR),
     **dict.fromkeys([api.HashOldPartitions, api.SelectRows], Access.OPERATOR),
+    api.ListCachedBlocks: Access.OPERATOR,
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
@@ -129,6 +130,8 @@ class Leader:
                 return await self._jobs.get_job(request)
             case api.HashOldPartitions():
                 return await self._identities.hash_partitions(request.datasets)
+            case api.ListCachedBlocks():
+                return self._term.list_cached_keys()
             case api.SelectRows():
                 return await self._operations.row_selector.poll_selection(request.options)
             case api.OpenImport():

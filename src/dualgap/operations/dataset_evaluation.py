@@ -1,9 +1,11 @@
 """Evaluates a model version on a stored dataset, divided among the workers."""
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from itertools import islice
 
+import numpy as np
 from msgspec.structs import replace
 
 from dualgap.checkpoints.committed_state import read_block_lists
@@ -17,6 +19,7 @@ from dualgap.operations.worker_calls import Worker, create_operation_id, run_hed
 from dualgap.operations.worker_operations import BlockMetrics, EvaluateVersion
 from dualgap.protocol.records import BlockList, Dataset, Partition, Version
 from dualgap.rows.row_filter import RowFilter
+from dualgap.scheduling.holders import NO_HOLDER, HolderIndex
 from dualgap.schema.conditions import ALL_ROWS_QUERY, RowQuery
 from dualgap.schema.specification import (
     ExtraColumns,
@@ -29,6 +32,8 @@ from dualgap.training.selection import DatasetSelection
 
 # Each worker reads the whole model, which must not cost more than its share of the rows does.
 MIN_SPLIT_SIZE_PER_WEIGHT = 20
+# Reading a block from the servers takes longer than evaluating it, so a holder gets larger splits.
+MAX_CACHED_SPLIT_RATIO = 1.5
 
 
 def validate_dataset(
@@ -70,7 +75,9 @@ async def evaluate_dataset(
     dataset: Dataset,
     retry_timeout: float,
     query: RowQuery = ALL_ROWS_QUERY,
+    cached_keys: Mapping[str, bytes] | None = None,
 ) -> BlockMetrics:
+    """cached_keys has the keys of each worker's cached blocks, by node id."""
     if not workers:
         raise UnavailableError("the cluster has no live worker")
     index = await read_weight_index(blobs, version)
@@ -100,23 +107,50 @@ async def evaluate_dataset(
         MIN_SPLIT_SIZE_PER_WEIGHT * await estimate_weight_count(blobs, version),
         SCAN_BATCH_SIZE,
     )
+    splits, holders = _split_by_holder(blocks, split_size, workers, cached_keys or {})
     requests = [
         EvaluateVersion(
             create_operation_id(),
             version,
             tuple(split),
             index.class_labels,
-            tuple(group_indices[split[0].block_id : split[-1].block_id + 1]),
+            tuple(group_indices[block.block_id] for block in split if group_indices),
         )
-        for split in batch_blocks(blocks, split_size)
+        for split in splits
     ]
     results: list[BlockMetrics] = await run_hedged_operations(
-        blobs.network, workers, requests, version.round_deadline_seconds, retry_timeout
+        blobs.network, workers, requests, version.round_deadline_seconds, retry_timeout, holders
     )
     sums = merge_metric_sums(part.sums for part in results)
     if not (sums.row_count or selection.has_all_rows):
         raise selection.create_empty_error()
     return BlockMetrics(results[0].metadata, sums, merge_groups(part.groups for part in results))
+
+
+def _split_by_holder(
+    blocks: Sequence[Block],
+    split_size: int,
+    workers: Sequence[Worker],
+    cached_keys: Mapping[str, bytes],
+) -> tuple[list[list[Block]], list[Worker]]:
+    """Return the splits, and the workers that cache the first ones.
+
+    A worker's cached blocks form a split if they have at least half of split_size.
+    """
+    index = HolderIndex([cached_keys.get(worker.node_id, b"") for worker in workers])
+    holders = index.find_holders(np.array([block.cache_key for block in blocks], np.uint64))
+    groups = defaultdict(list)
+    for holder, block in zip(holders.tolist(), blocks, strict=True):
+        groups[holder].append(block)
+    splits, first_workers, others = [], [], groups.pop(NO_HOLDER, [])
+    for holder, group in groups.items():
+        if 2 * sum(map(measure_block, group)) >= split_size:
+            splits.append(batch_blocks(group, math.ceil(MAX_CACHED_SPLIT_RATIO * split_size))[0])
+            first_workers.append(workers[holder])
+            group = group[len(splits[-1]) :]
+        others += group
+    others.sort(key=lambda block: block.block_id)
+    return splits + batch_blocks(others, split_size), first_workers
 
 
 def _list_labels(dataset: Dataset) -> tuple[str, ...]:

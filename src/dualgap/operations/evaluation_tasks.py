@@ -58,7 +58,8 @@ async def _evaluate_selection(
     model: Model, source: BlockSource, threads: Threads, request: EvaluateVersion
 ) -> BlockMetrics:
     """Only the selected rows are decoded."""
-    first_id = request.blocks[0].block_id
+    block_ids = (block.block_id for block in request.blocks)
+    group_indices = dict(zip(block_ids, request.group_indices, strict=False))
 
     def sum_blocks(blocks: list[Block], stored: list[StoredBlock]) -> BlockMetrics:
         parts, groups = [], GroupSums(model, DEFAULT_BIN_COUNT)
@@ -73,7 +74,7 @@ async def _evaluate_selection(
             sums, columns = sum_sampled_metrics(model, columns, block.negative_sampling_rate)
             parts.append(sums)
             if request.group_indices:
-                index = request.group_indices[block.block_id - first_id]
+                index = group_indices[block.block_id]
                 missing = Attribute((b"",), np.zeros(rows.row_count, np.int32))
                 values, indices = missing if index is None else rows.attributes[index]
                 groups.add_rows(values, indices, columns)

@@ -28,6 +28,7 @@ from dualgap.rows.row_filter import RowFilter, filter_blocks, select_label
 from dualgap.rows.sparse_rows import Rows, concatenate_rows, select_rows, take_rows
 from dualgap.rows.summary import RowSummary, summarize_intervals, summarize_rows
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
+from dualgap.scheduling.holders import NO_HOLDER
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest, compute_digest
@@ -43,8 +44,7 @@ MAX_READ_AMPLIFICATION = 8
 BATCH_BYTE_COUNT = 2**26
 RUN_BYTE_COUNT = 2**22
 MIN_COPIED_BLOCK_ROW_COUNT = 256
-FILTER_TIMEOUT = 10.0
-NO_HOLDER = -1
+FILTER_TIMEOUT = 5.0
 
 
 class RowTotals(msgspec.Struct, frozen=True):

@@ -61,14 +61,20 @@ async def run_hedged_operations(
     requests: Sequence[Request[Reply | None]],
     hedge_delay: float,
     retry_timeout: float,
+    first_workers: Sequence[Worker] = (),
 ) -> list[Reply]:
     """Run each of requests on any worker, with one at a time on each.
+
+    The first requests start on first_workers, which are distinct members of workers.
 
     A worker may be paused, or wait for servers that only it cannot reach. So idle workers triple
     the copies of a request after each hedge_delay, or twice the longest time of a finished one.
     """
     # Neighbours in the list, such as the workers of one rack, often fail together.
-    idle = deque(sorted(workers, key=lambda worker: compute_digest(worker.node_id.encode())))
+    first_ids = {worker.node_id for worker in first_workers}
+    others = (worker for worker in workers if worker.node_id not in first_ids)
+    idle = deque(first_workers)
+    idle += sorted(others, key=lambda worker: compute_digest(worker.node_id.encode()))
     hedge_delay = max(hedge_delay, MIN_HEDGE_DELAY)
     # The worker and start time of the running copies of each unfinished request.
     copies: dict[int, dict[asyncio.Task[Reply], tuple[Worker, float]]] = {

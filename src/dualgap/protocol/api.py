@@ -212,6 +212,10 @@ class HashOldPartitions(Request[bool], frozen=True):
     datasets: tuple[str, ...]
 
 
+class ListCachedBlocks(Request[dict[str, bytes]], frozen=True):
+    """Return the uint64 keys that each worker has last reported for its blocks, by node id."""
+
+
 class SelectRows(Request[bool], frozen=True):
     """Do the slow part of a SubmitJob with a selection in advance. It changes nothing.
 

@@ -9,7 +9,7 @@ from dualgap.errors import CollectedError, MissingBlobError, RetryTimeoutError
 from dualgap.model.group_metrics import report_groups
 from dualgap.model.metrics import report_metrics, validate_calibration_bins
 from dualgap.operations.dataset_evaluation import compare_features, evaluate_dataset
-from dualgap.protocol.api import GetDataset, GetVersion
+from dualgap.protocol.api import GetDataset, GetVersion, ListCachedBlocks
 from dualgap.protocol.records import Dataset, Version
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.schema.conditions import ALL_ROWS_QUERY, RowQuery
@@ -42,6 +42,7 @@ async def evaluate_version(
     deadline = math.inf
     while True:
         workers = await connection.list_workers()
+        cached_keys = await connection.send_read(ListCachedBlocks())
         try:
             async with connection.track_servers():
                 evaluation = evaluate_dataset(
@@ -52,6 +53,7 @@ async def evaluate_version(
                     dataset,
                     connection.retry_timeout,
                     query,
+                    cached_keys,
                 )
                 result = await connection.blobs.await_with_servers(evaluation)
             break

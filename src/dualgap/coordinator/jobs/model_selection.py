@@ -22,7 +22,13 @@ async def validate_candidate(term: Term, job: Job) -> None:
     }
     workers = list(term.membership.list_available_nodes("worker").values())
     metrics = await evaluate_dataset(
-        term.blobs, workers, version, name, datasets[name], RETRY_TIMEOUT
+        term.blobs,
+        workers,
+        version,
+        name,
+        datasets[name],
+        RETRY_TIMEOUT,
+        cached_keys=term.list_cached_keys(),
     )
     head = None
     with term.writer.hold_write_sequence() as write_sequence:

@@ -10,14 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, find_manifest, read_block_lists
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import InvalidInputError, MissingBlobError, UnavailableError
 from dualgap.ingest.damaged_partitions import find_damaged_partitions
 from dualgap.operations.selection_tasks import (
-    NO_HOLDER,
     PartitionFilter,
     SelectedRows,
     SelectPartitions,
@@ -30,6 +28,7 @@ from dualgap.protocol.records import BlockList, Dataset, JobOptions, Partition, 
 from dualgap.rows.row_filter import RowFilter
 from dualgap.rows.summary import merge_summaries
 from dualgap.runtime.concurrency import get_loop_time, run_blocking, start_shared_task
+from dualgap.scheduling.holders import HolderIndex
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import compute_block_key
 from dualgap.training.selection import ALL_ROWS, DatasetSelection, compute_selection_key
@@ -207,8 +206,7 @@ class RowSelector:
         blobs, membership = self._term.blobs, self._term.membership
         if not (workers := list(membership.list_available_nodes("worker").values())):
             raise UnavailableError("the cluster has no live worker to select the rows")
-        cached_keys = [membership.members[worker.node_id].block_keys for worker in workers]
-        holders = await run_blocking(_HolderIndex, cached_keys)
+        holders = await run_blocking(HolderIndex, list(self._term.list_cached_keys().values()))
         block_lists = await read_block_lists(blobs, [partition for partition, _ in sources])
         row_count = sum(partition.summary.row_count for partition, _ in sources)
         request_size = math.ceil(row_count / (REQUESTS_PER_WORKER * len(workers)))
@@ -232,20 +230,6 @@ class RowSelector:
             blobs.network, workers, requests, hedge_delay, RETRY_TIMEOUT
         )
         return [rows for reply in replies for rows in reply]
-
-
-class _HolderIndex:
-    def __init__(self, cached_keys: Sequence[bytes]) -> None:
-        """cached_keys has the uint64 block keys of each worker."""
-        arrays = [np.frombuffer(keys, np.uint64) for keys in (*cached_keys, bytes(8))]
-        holders = np.repeat([*range(len(cached_keys)), NO_HOLDER], list(map(len, arrays)))
-        self._keys, indices = np.unique(np.concatenate(arrays), return_index=True)
-        self._holders = holders[indices]
-
-    def find_holders(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
-        indices = np.searchsorted(self._keys, keys) % len(self._keys)
-        holders = np.where(self._keys[indices] == keys, self._holders[indices], NO_HOLDER)
-        return holders.astype(np.int32)
 
 
 def _replace_rows(

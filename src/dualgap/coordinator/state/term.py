@@ -159,6 +159,11 @@ class Term:
             member.has_exited |= is_current and not isinstance(error, CallTimeoutError)
         return member.has_exited
 
+    def list_cached_keys(self) -> dict[str, bytes]:
+        """Return the keys of each available worker's blocks."""
+        node_ids = self.membership.list_available_nodes("worker")
+        return {node_id: self.membership.members[node_id].block_keys for node_id in node_ids}
+
     def get_tick_seconds(self) -> float:
         """Return the interval of checks that visit every worker. It grows like the deadline."""
         return TICK_SECONDS * (self.membership.get_heartbeat_seconds() / MIN_HEARTBEAT_SECONDS)
