@@ -1,6 +1,7 @@
 """A job without a cluster, which calls the solver as the nodes do. Tests and benchmarks use it."""
 
 import math
+from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -10,12 +11,13 @@ import numpy as np
 from dualgap.rows.packed.dictionary import create_dictionary
 from dualgap.rows.sparse_rows import Rows, concatenate_rows, slice_rows
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
+from dualgap.solver.exchange.direct import DirectExchange
+from dualgap.solver.exchange.model_source import HostedState, host_state
 from dualgap.solver.feedback import FeedbackStep, create_feedback
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock, pack_rows
-from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.pass_runner import Clock
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
@@ -88,6 +90,8 @@ class InProcessJob:
         self.packed_blocks = pack_blocks(blocks, self._threads)
         self._last_results: dict[int, StepResult] = {}
         self._round_count = 0
+        self._hosted: dict[int, HostedState] = {}
+        self._exchanges = defaultdict[tuple[int, int], DirectExchange](DirectExchange)
         self._pending, self._retired = set(blocks), set[int]()
         weights, intercept = previous.get_model() if previous else (np.zeros(0), 0.0)
         features, indices = np.flatnonzero(weights), range(problem.shard_count)
@@ -161,12 +165,14 @@ class InProcessJob:
         def run_worker(worker: int) -> StepResult:
             solver, step, last = self.solvers[worker], steps[worker], self._last_results.get(worker)
             clock = (lambda: 1.0) if worker in slow else (clocks or {}).get(worker, never_expire)
+            step = self.add_models(worker, step)
             if parameters.is_statistics:
                 return solver.compute_statistics(step, clock)
             solver.prepare_step(step, last)
             seed = self._round_count * 100_003 + worker
             return solver.encode_updates(solver.solve_step(step, last, seed, clock))
 
+        self._host_shards()
         results = dict(zip(steps, self._threads.map_items(run_worker, steps), strict=True))
         reports, bounds, gap = [result.report for result in results.values()], None, None
         row_count = sum(report.processed_row_count for report in reports)
@@ -186,7 +192,7 @@ class InProcessJob:
         problem, state = self.problem, self.head.state
         parameters = plan_step(problem, state)
         row_sums = [
-            solver.evaluate_blocks(step, never_expire).report.row_sums
+            solver.evaluate_blocks(self.add_models(worker, step), never_expire).report.row_sums
             for worker, solver in enumerate(self.solvers)
             if (step := self.create_input(worker, parameters)).selection
         ]
@@ -202,6 +208,7 @@ class InProcessJob:
                 return
 
     def create_input(self, worker: int, parameters: StepParameters) -> StepInput:
+        """The result has no models yet."""
         keys = [
             key
             for key in self.assignment[worker]
@@ -210,10 +217,25 @@ class InProcessJob:
         return StepInput(
             self.problem,
             parameters,
-            [ModelPayloads(*shard.parts[:2]) for shard in self.head.shards],
+            (),
             [BlockSelection(key, is_retired=key in self._retired) for key in keys],
             np.concatenate([np.zeros(0, np.int64), *(self.head.duals[key] for key in keys)]),
         )
+
+    def add_models(self, worker: int, step: StepInput) -> StepInput:
+        """Pull the head's model for the worker's current feature sets."""
+        sets, is_temporary = self.solvers[worker].list_feature_sets(step.problem, step)
+        models = [
+            self._exchanges[worker, index].pull_model(shard, sets[index], is_temporary)
+            for index, shard in enumerate(self._host_shards())
+        ]
+        return step._replace(models=models)
+
+    def _host_shards(self) -> list[HostedState]:
+        for index, shard in enumerate(self.head.shards):
+            if (last := self._hosted.get(index)) is None or last.state is not shard:
+                self._hosted[index] = host_state(shard, last)
+        return list(self._hosted.values())
 
     def _commit_results(
         self,
@@ -231,9 +253,9 @@ class InProcessJob:
             duals.update((key, part) for key, part in zip(keys, parts, strict=False) if len(part))
             self._pending.difference_update(keys[: result.completed_count])
         totals = [shard.create_update_sum() for shard in base.shards]
-        for result in results.values():
-            for total, update in zip(totals, result.updates, strict=True):
-                total.add_update(update, 1)
+        for index, (shard, total) in enumerate(zip(self._host_shards(), totals, strict=True)):
+            for worker, result in results.items():
+                self._exchanges[worker, index].add_update(shard, total, result.updates[index])
         pairs = [
             (shard, shard.add_updates(total))
             for shard, total in zip(base.shards, totals, strict=True)

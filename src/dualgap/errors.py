@@ -116,6 +116,10 @@ class MemoryFullError(UnavailableError):
     """A node has no memory for more blocks or shards. Another node may have."""
 
 
+class UnknownFeatureSetError(UnavailableError):
+    """A server lacks a worker's feature set, and did nothing. The worker must announce it again."""
+
+
 class InternalError(UnavailableError):
     """A handler raised an unexpected exception. Another node may succeed, but a retry may not."""
 

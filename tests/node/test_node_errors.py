@@ -18,7 +18,7 @@ from tests.simulation.scenario import Scenario
 HANDLERS = [
     (RowStore, ["load_rows"]),
     (RowStore, ["get_duals"]),
-    (ShardHost, ["pull_model", "pull_parts"]),
+    (ShardHost, ["pull_model", "pull_base"]),
     (ShardHost, ["push_update"]),
     (ShardHost, ["apply_step"]),
 ]

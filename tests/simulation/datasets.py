@@ -23,6 +23,8 @@ from dualgap.storage.records import encode_record
 # (row_count, feature_count) by identity. Later partitions add features, as in a sliding window.
 PARTITION_SHAPES = {"p0": (60, 8), "p1": (40, 9), "p2": (30, 11), "large": (800, 11)}
 PARTITION_SHAPES["huge"] = 3200, 11
+# Each of its last five features occurs in one block, so the workers have different feature sets.
+PARTITION_SHAPES["sparse"] = 160, 11
 SMALL_IDENTITIES = ("p0", "p1", "p2")
 # These have event times. Each has a few rows of the previous hour, which expire before its others.
 HOURS = {f"hour-{hour}": hour for hour in range(1, 10)}
@@ -57,6 +59,8 @@ def generate_arrays(identity):
     matrix = (generator.random((row_count, MAX_FEATURE_COUNT)) < 0.3).astype(float)
     matrix[:, 0] *= generator.normal(size=row_count)
     matrix[:, feature_count:] = 0
+    if identity == "sparse":
+        matrix[:, 6:] *= np.arange(row_count)[:, None] // ROWS_PER_BLOCK == [0, 2, 3, 5, 7]
     margins = matrix @ np.linspace(2, -2, MAX_FEATURE_COUNT)
     labels = (margins + generator.logistic(size=row_count) > 1).astype(float)
     return matrix, labels, generator.choice([1.0, 1.0, 2.5], row_count)

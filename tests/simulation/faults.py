@@ -11,6 +11,7 @@ from dualgap.consensus.stored_record import ROOT_KEY
 from dualgap.errors import DualgapError
 from dualgap.protocol.api import DeclareServerLost, DrainNode
 from dualgap.runtime.concurrency import gather_results
+from dualgap.solver.exchange.set_cache import FeatureSetCache
 from dualgap.storage.records import decode_record
 from tests.simulation import identity_faults
 from tests.simulation.client import CLIENT_ADDRESS
@@ -287,6 +288,11 @@ class FaultInjector:
         for name, offset in self._choose_file_offsets(disk):
             disk.corrupt_byte(name, offset)
         await self._inject_kill(fault, machine)
+
+    async def _inject_set_eviction(self, fault, machine):
+        machine = self._select_role(machine, "server")
+        if machine.node is not None:
+            machine.node.models.sets = FeatureSetCache(machine.node.models.sets.capacity)
 
     async def _inject_termination(self, fault, machine):
         """A worker hands over its blocks as after SIGTERM, and may return with an empty disk."""

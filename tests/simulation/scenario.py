@@ -27,7 +27,7 @@ ROUND_REQUESTS = (
 COMMIT_REQUESTS = ("PutBlob", "SwapRoot", "StoreWitnessRecord")
 OTHER_REQUESTS = (
     *("ReadRoot", "ReadExtents", "ListBlobs", "DeleteBlobs", "ReplicateBlobs", "AddPartitions"),
-    *("ForwardedRequest", "Heartbeat", "RelayPutBlob", "PullParts"),
+    *("ForwardedRequest", "Heartbeat", "RelayPutBlob", "PullBase"),
 )
 SHORT_FAULT_SECONDS = (0.002, 0.02, 0.1)
 # Below the absence limit, below the lease, beyond the lease, and beyond the retry limits.
@@ -238,6 +238,33 @@ def add_event_time(scenario):
     )
 
 
+def add_feature_sets(scenario):
+    """Blocks with different features move, while servers lose feature sets and restart."""
+    generator = random.Random(f"feature_sets/{scenario.seed}")
+    triggers = "PullModel", "PullModelReply", "PullBase", "PushUpdate", "RunAttempt", "ApplyStep"
+    faults = tuple(
+        replace(
+            _generate_fault(generator, ["set_eviction"] * 3 + ["kill"], SHORT_FAULT_SECONDS),
+            trigger=generator.choice(triggers),
+            target="server",
+        )
+        for _ in range(generator.randint(2, 8))
+    )
+    inline_count = generator.choice([0, 2**15])
+    constants = {
+        "server.model_service.MAX_INLINE_FEATURE_COUNT": inline_count,
+        "worker.shard_exchange.MAX_INLINE_FEATURE_COUNT": inline_count,
+        "worker.shard_exchange.MIN_BATCH_FEATURE_COUNT": generator.choice([1, 2**22]),
+    }
+    scenario = add_worker_changes(scenario)
+    return replace(
+        scenario,
+        initial_partitions=("sparse",),
+        constants=scenario.constants | constants,
+        fault_sequences=(*scenario.fault_sequences, faults),
+    )
+
+
 def remove_replicas(scenario):
     """Use one replica, as with SQLite, and add the faults that its witnesses must handle."""
     generator = random.Random(f"single_replica/{scenario.seed}")
@@ -267,6 +294,7 @@ EXTENSIONS = {
     "worker_changes": add_worker_changes,
     "stragglers": add_stragglers,
     "event_time": add_event_time,
+    "feature_sets": add_feature_sets,
 }
 
 

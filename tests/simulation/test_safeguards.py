@@ -70,8 +70,9 @@ def accept_update_of_earlier_attempt(monkeypatch):
 
     async def push_update(host, request):
         key = host, request.task_id, len(request.payload)
-        payload = late_requests.pop(key, request).payload
-        if (is_staged := await original(host, replace(request, payload=payload))) is False:
+        late = late_requests.pop(key, request)
+        mixed = replace(request, payload=late.payload, features=late.features)
+        if (is_staged := await original(host, mixed)) is False:
             late_requests[key] = request
         return is_staged
 
@@ -81,10 +82,10 @@ def accept_update_of_earlier_attempt(monkeypatch):
 def accept_duplicate_update(monkeypatch):
     original = StagedUpdates.stage_update
 
-    def stage_update(staged, worker_id, payload):
+    def stage_update(staged, worker_id, payload, features):
         if worker_id in staged._updates:
-            staged._total.add_update(payload, 1)
-        return original(staged, worker_id, payload)
+            staged.base.source.add_update(staged._total, payload, features)
+        return original(staged, worker_id, payload, features)
 
     monkeypatch.setattr(StagedUpdates, "stage_update", stage_update)
 

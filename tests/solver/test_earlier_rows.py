@@ -37,9 +37,8 @@ def test_released_rows_leave_no_rounding_error_in_the_sums(value, weight):
     for worker, solver in enumerate(job.solvers):
         step = job.create_input(worker, plan_step(job.problem, job.head.state))
         solver.add_blocks({UNRELATED_KEY: pack_rows(rows)})
-        solver.prepare_step(
-            step._replace(selection=[*step.selection, BlockSelection(UNRELATED_KEY)]), None
-        )
+        step = step._replace(selection=[*step.selection, BlockSelection(UNRELATED_KEY)])
+        solver.prepare_step(job.add_models(worker, step), None)
         solver.remove_blocks([UNRELATED_KEY])
     assert count_rounds(job, MAX_ROUND_COUNT) == count_rounds(reference, MAX_ROUND_COUNT) < 30
     assert np.array_equal(job.get_model()[0], reference.get_model()[0])

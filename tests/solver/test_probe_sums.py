@@ -31,7 +31,8 @@ def job(request):
 def create_step(job, **pass_fields):
     parameters = plan_step(job.problem, job.head.state)
     passes = replace(parameters.passes, **pass_fields)
-    return job.create_input(0, replace(parameters, passes=passes, probes=PROBES))
+    step = job.create_input(0, replace(parameters, passes=passes, probes=PROBES))
+    return job.add_models(0, step)
 
 
 def evaluate_probes(job, step, duals):

@@ -1,13 +1,15 @@
 """The records of a pass hold the model exactly, in memory that depends only on the rows."""
 
+import dataclasses
 import tracemalloc
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from dualgap.solver.exchange.narrow_integers import narrow_integers
+from dualgap.solver.exchange.selections import SelectedModel
 from dualgap.solver.local.numbering import list_features
-from dualgap.solver.method.model_payloads import decode_model, encode_model
 from dualgap.solver.steps import plan_step
 from tests.solver.random_jobs import Job, create_data
 
@@ -15,19 +17,18 @@ from tests.solver.random_jobs import Job, create_data
 def prepare_job(l1=0.0, traits=()):
     job = Job(create_data("logistic", traits, column_count=300), "logistic", l1, worker_count=1)
     list(job.run_rounds(3))
-    return job, job.create_input(0, plan_step(job.problem, job.head.state))
+    return job, job.add_models(0, job.create_input(0, plan_step(job.problem, job.head.state)))
 
 
 @pytest.mark.parametrize(("factor", "is_wide"), [(1, False), (2**30 + 1, True)])
 def test_records_are_wide_if_a_weight_is_not_a_float32(factor, is_wide):
     job, step = prepare_job()
-    models = [decode_model(item.model) for item in step.payloads]
-    payloads = [
-        item._replace(model=encode_model(model._replace(weight_indices=factor * model[1])))
-        for item, model in zip(step.payloads, models, strict=True)
+    models = [
+        dataclasses.replace(model, weights=narrow_integers(factor * model.weights.widen_values()))
+        for model in step.models
     ]
     (solver,) = job.solvers
-    solver.prepare_step(step._replace(payloads=payloads), None)
+    solver.prepare_step(step._replace(models=models), None)
     records, (weights, _) = solver._model.records, job.get_sparse_model(job.head)
     features = list_features(records.numbering, solver.threads).tolist()
     expected = [
@@ -68,9 +69,9 @@ def test_scan_has_the_same_weights_with_records_of_this_model_or_an_earlier_one(
     monkeypatch.setattr("dualgap.solver.local.model._PART_LENGTH", 64)
     job, step = prepare_job(l1)
     (solver,) = job.solvers
-    decoded = solver._model.get_weights(step.problem, step.payloads)
+    decoded = solver._model.get_weights(step.problem, step.models)
     solver.prepare_step(step, None)
-    monkeypatch.setattr(solver._model, "_decode_model", None)
-    copied = solver._model.get_weights(step.problem, step.payloads)
+    monkeypatch.setattr(SelectedModel, "compute_weights", None)
+    copied = solver._model.get_weights(step.problem, step.models)
     assert copied is not decoded and np.count_nonzero(copied.singles) > 20
     assert [item.tobytes() for item in copied] == [item.tobytes() for item in decoded]

@@ -18,6 +18,8 @@ from dualgap.model.objective import Objective
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.rows.matrices import create_rows
+from dualgap.solver.exchange.model_source import host_state
+from dualgap.solver.exchange.set_cache import AnnouncedSet
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local import (
     block_scanner,
@@ -45,10 +47,10 @@ STEPS = [
     (feature_space, "find_feature_ranks"),
     (feature_space, "create_table"),
     (block_scanner, "scan_tiles"),
-    (shard_features, "_group_features"),
+    (shard_features, "divide_numbering"),
     (model, "_set_records"),
     (pass_runner, "visit_tiles"),
-    (model, "encode_tables"),
+    (model, "encode_changes"),
     (job, "encode_duals"),
 ]
 
@@ -170,14 +172,22 @@ def test_preload_between_the_preparation_and_the_pass_does_not_change_the_update
     step = training.create_input(0, plan_step(training.problem, training.head.state))
 
     def compute_updates(*preloaded_rows):
-        solver = worker_solver.WorkerSolver(Threads())
+        training.solvers[0] = solver = worker_solver.WorkerSolver(Threads())
         solver.add_blocks({0: pack_rows(rows)})
-        solver.prepare_step(step, None)
+        solver.prepare_step(training.add_models(0, step), None)
         for block in preloaded_rows:
             solver.add_blocks({1: pack_rows(block)})
-        solver.prepare_step(step, None)
-        result = solver.solve_step(step, None, 0, block_scanner.never_expire)
-        return solver.encode_updates(result).updates
+        solver.prepare_step(pulled := training.add_models(0, step), None)
+        result = solver.solve_step(pulled, None, 0, block_scanner.never_expire)
+        totals = []
+        for shard, update in zip(
+            training.head.shards, solver.encode_updates(result).updates, strict=True
+        ):
+            features = AnnouncedSet(update.features.announce_positions())
+            total = shard.create_update_sum()
+            host_state(shard).source.add_update(total, update.payload, features)
+            totals += [limb.tolist() for limb in (total.binary, *total.valued)]
+        return totals
 
     assert compute_updates(create_rows(np.eye(1, 20, feature) / 2, np.ones(1))) == compute_updates()
 

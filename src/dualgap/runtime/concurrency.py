@@ -27,6 +27,16 @@ async def run_blocking(
     return await _run_in_executor(None, lambda: function(*args, **kwargs))
 
 
+async def run_blocking_if(
+    is_long: bool,
+    function: Callable[Parameters, Result],
+    *args: Parameters.args,
+    **kwargs: Parameters.kwargs,
+) -> Result:
+    """Like run_blocking, but a short call stays in this thread."""
+    return await run_blocking(function, *args, **kwargs) if is_long else function(*args, **kwargs)
+
+
 async def run_disk_operation(
     function: Callable[Parameters, Result], *args: Parameters.args, **kwargs: Parameters.kwargs
 ) -> Result:

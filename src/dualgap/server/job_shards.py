@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass, field
+from functools import partial
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
 from dualgap.errors import MemoryFullError, UnavailableError
@@ -9,12 +10,18 @@ from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import IDLE_SECONDS, LeaderLink
 from dualgap.runtime.concurrency import get_loop_time
-from dualgap.runtime.tasks import TaskCache
+from dualgap.runtime.tasks import TaskCache, TaskSet
+from dualgap.server.model_service import ModelService
 from dualgap.server.shard_host import ShardHost, StoredState
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import Plan
-from dualgap.training.memory import estimate_shard_bytes, require_memory, select_evicted_jobs
-from dualgap.training.messages import ShardReference
+from dualgap.training.memory import (
+    compute_set_capacity,
+    estimate_shard_bytes,
+    require_memory,
+    select_evicted_jobs,
+)
+from dualgap.training.messages import ShardName, ShardReference
 
 
 @dataclass(eq=False)
@@ -39,8 +46,8 @@ class _Job:
 class JobShards:
     """A stopped job's last states stay while there is room."""
 
-    def __init__(self, context: NodeContext, link: LeaderLink) -> None:
-        self._context, self._link = context, link
+    def __init__(self, context: NodeContext, link: LeaderLink, models: ModelService) -> None:
+        self._context, self._link, self._models = context, link, models
         self._jobs: dict[Digest, _Job] = {}
 
     async def release_idle_hosts(self) -> None:
@@ -50,12 +57,15 @@ class JobShards:
                 if get_loop_time() > job.use_time + IDLE_SECONDS:
                     job.release_hosts()
 
-    async def get_host(self, attempt_id: AttemptId, shard: ShardReference) -> ShardHost:
+    async def get_host(self, attempt_id: AttemptId, shard: ShardName | ShardReference) -> ShardHost:
         job, blobs = self._open_job(attempt_id, shard.plan), self._link.blobs
         if shard.shard_index not in job.hosts:
-            plan = await job.plans.get_result(
-                shard.plan, lambda: blobs.get_record(shard.plan, Plan, RECORD_TIMEOUT)
-            )
+            read_plan = partial(blobs.get_record, shard.plan, Plan, RECORD_TIMEOUT)
+            with TaskSet() as tasks:
+                plan_read = tasks.start_task(job.plans.get_result(shard.plan, read_plan))
+                if isinstance(shard, ShardName):
+                    shard = await self._models.read_reference(shard)
+                plan = await plan_read
             job.shard_bytes = estimate_shard_bytes(plan.problem)
             try:
                 job = self._add_host(attempt_id, shard, plan)
@@ -79,7 +89,8 @@ class JobShards:
         if index not in job.hosts:
             last_state = job.last_states.pop(index, None) or self._take_last_state(shard)
             self._reserve_memory(job, attempt_id)
-            job.hosts[index] = ShardHost(self._context, self._link.blobs, plan, index, last_state)
+            services = self._context, self._link.blobs, self._models
+            job.hosts[index] = ShardHost(*services, plan, index, last_state)
         return job
 
     def _take_last_state(self, shard: ShardReference) -> StoredState | None:
@@ -101,10 +112,11 @@ class JobShards:
     def _reserve_memory(self, job: _Job, attempt_id: AttemptId) -> None:
         """Make room for a host of job: evict stopped jobs, then a host that has moved, or raise."""
         available, stopped = self._context.memory_byte_count, self._list_stopped_jobs()
+        sets = self._models.sets
         sizes = {plan: item.estimate_bytes() for plan, item in stopped.items() if item is not job}
         running = [item for plan, item in self._jobs.items() if plan not in sizes]
         required = job.shard_bytes + sum(item.estimate_bytes() for item in running)
-        for plan in select_evicted_jobs(sizes, required, available):
+        for plan in select_evicted_jobs(sizes, required + sets.byte_count, available):
             del self._jobs[plan]
         if job.hosts and available and required > available:
             index = min(job.hosts, key=lambda index: job.hosts[index].last_request_id)
@@ -113,3 +125,4 @@ class JobShards:
                 required -= job.shard_bytes
         owner = f"server {self._context.node_id} has"
         require_memory(required, available, "the assigned shards", owner, MemoryFullError)
+        sets.capacity = compute_set_capacity(available, required)

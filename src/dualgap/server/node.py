@@ -16,14 +16,15 @@ from dualgap.node.leader_link import REGISTRATION_SECONDS, LeaderLink
 from dualgap.runtime.concurrency import gather_results
 from dualgap.server.job_shards import JobShards
 from dualgap.server.model_files import ModelFiles
+from dualgap.server.model_service import ModelService
 from dualgap.server.shard_host import ShardHost
 from dualgap.server.weight_change_service import WeightChangeService
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.disk import Disk
 from dualgap.training.messages import (
     ApplyStep,
+    PullBase,
     PullModel,
-    PullParts,
     PushUpdate,
     SumUpdates,
 )
@@ -55,9 +56,10 @@ class Server:
         self.model_files = ModelFiles(self._link)
         self._weight_changes = WeightChangeService(context, self.blobs)
         self._verified = asyncio.Event()
-        self._shards = JobShards(context, self._link)
+        self.models = ModelService(context, self._link.blobs)
+        self._shards = JobShards(context, self._link, self.models)
         shard_handlers: dict[Any, _Handler] = {
-            PullParts: ShardHost.pull_parts,
+            PullBase: ShardHost.pull_base,
             PullModel: ShardHost.pull_model,
             PushUpdate: ShardHost.push_update,
             SumUpdates: ShardHost.sum_updates,

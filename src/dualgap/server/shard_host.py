@@ -5,18 +5,20 @@ import asyncio
 from msgspec.structs import replace
 
 from dualgap.checkpoints.committed_state import read_shard, read_shard_weights
-from dualgap.errors import UnavailableError
+from dualgap.errors import InternalError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import Notifier, gather_results, run_blocking, start_shared_task
 from dualgap.runtime.tasks import TaskCache
+from dualgap.server.model_service import ModelService
 from dualgap.server.staged_updates import StagedUpdates
+from dualgap.solver.exchange.model_source import HostedState, ModelSource, host_state
+from dualgap.solver.exchange.selections import ModelSelection
 from dualgap.solver.parameters import ShardSums
 from dualgap.solver.shard.state import (
     COLUMNS_PART,
     LIMITS_PART,
     PARTS,
-    ShardState,
     continue_shard_state,
     create_shard_state,
 )
@@ -25,16 +27,17 @@ from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.training.manifest import Plan, ShardParts
 from dualgap.training.messages import (
     ApplyStep,
+    PullBase,
     PullModel,
-    PullParts,
     PushUpdate,
+    ShardName,
     ShardReference,
     StoredShard,
     SumUpdates,
 )
 
 # A state, and the digests of its parts.
-StoredState = tuple[ShardParts, ShardState]
+StoredState = tuple[ShardParts, HostedState]
 
 
 class ShardHost:
@@ -47,6 +50,7 @@ class ShardHost:
         self,
         context: NodeContext,
         blobs: BlobClient,
+        models: ModelService,
         plan: Plan,
         shard_index: int,
         last_state: StoredState | None,
@@ -55,31 +59,46 @@ class ShardHost:
         self.last_request_id: AttemptId = (0, 0)
         self._context = context
         self._blobs = blobs
+        self._models = models
         self._plan = plan
         self._shard_index = shard_index
         # The base of the attempt, and its result.
-        self._states = TaskCache[ShardReference, ShardState](2)
+        self._states = TaskCache[ShardReference, HostedState](2)
         self._attempt_id: AttemptId = (0, 0)
+        self._base_reference: ShardReference | None = None
         self._staged: StagedUpdates | None = None
         self._stored: asyncio.Task[StoredShard] | None = None
-        # The reply to PullModel, once the attempt has its step.
-        self._next_parts: list[memoryview] | None = None
+        # The attempt's model, once it has its step.
+        self._next_source: ModelSource | None = None
+        self._has_step = False
         self._changes = Notifier()
+        # The last attempt that stored a state, and the last manifest that a worker named.
+        self._result: tuple[AttemptId, ShardReference] | None = None
+        self._named: tuple[Digest, ShardReference] | None = None
 
-    async def pull_parts(self, request: PullParts) -> list[memoryview]:
+    async def pull_base(self, request: PullBase) -> ModelSelection:
+        features = await self._models.get_set(request.query.features)
         if request.attempt_id < self._attempt_id:
             raise UnavailableError(f"attempt {request.attempt_id} was superseded")
-        state = await self._get_state(request.shard)
-        return [memoryview(state.parts[part]) for part in request.parts]
+        base = await self._get_state(await self._find_reference(request.shard))
+        return await self._models.select_model(base.source, request.query, features)
 
-    async def pull_model(self, request: PullModel) -> list[memoryview]:
-        if request.attempt_id == self._attempt_id and self._next_parts is None:
+    async def pull_model(self, request: PullModel) -> ModelSelection | None:
+        """The next attempt may begin while the set is decoded, so the model is taken first."""
+        source = self._next_source if request.attempt_id == self._attempt_id else None
+        features = await self._models.get_set(request.query.features)
+        if request.attempt_id == self._attempt_id and not self._has_step:
             await self._changes.wait_for_notification(request.timeout)
-        return (self._next_parts or []) if request.attempt_id == self._attempt_id else []
+        source = self._next_source if request.attempt_id == self._attempt_id else source
+        return await self._models.select_model(source, request.query, features) if source else None
 
     async def push_update(self, request: PushUpdate) -> bool:
-        staged = await self._open_attempt(request.attempt_id, request.shard)
-        return staged is not None and staged.stage_update(request.task_id, request.payload)
+        if request.attempt_id < self._attempt_id:
+            return False
+        features = await self._models.get_set(request.features) if request.features else None
+        reference = await self._find_reference(request.shard)
+        staged = await self._open_attempt(request.attempt_id, reference)
+        return bool(staged and staged.stage_update(request.task_id, request.payload, features))
 
     async def sum_updates(self, request: SumUpdates) -> ShardSums:
         await self._open_attempt(request.attempt_id, request.shard)
@@ -101,11 +120,25 @@ class ShardHost:
                 self._attempt_id, self._stored, self._staged = attempt_id, None, StagedUpdates(base)
                 self._states = TaskCache(2)  # Releases the previous base.
                 self._states.put_result(shard, base)
-                self._publish_parts(None)
-        return self._staged if attempt_id == self._attempt_id else None
+                self._base_reference = shard
+                self._publish_model(None, has_step=False)
+        if attempt_id != self._attempt_id:
+            return None
+        if shard != self._base_reference:
+            raise InternalError(f"attempt {attempt_id} has two bases of shard {self._shard_index}")
+        return self._staged
 
-    def _publish_parts(self, parts: list[memoryview] | None) -> None:
-        self._next_parts = parts
+    async def _find_reference(self, name: ShardName) -> ShardReference:
+        if self._named is None or self._named[0] != name.base:
+            if self._result is not None and self._result[0] == name.parent_id:
+                reference = self._result[1]
+            else:
+                reference = await self._models.read_reference(name)
+            self._named = name.base, reference
+        return self._named[1]
+
+    def _publish_model(self, source: ModelSource | None, has_step: bool) -> None:
+        self._next_source, self._has_step = source, has_step
         self._changes.notify_waiters()
 
     def _get_staged(self, attempt_id: AttemptId) -> StagedUpdates:
@@ -117,13 +150,11 @@ class ShardHost:
         if staged.reduction is None:
             raise UnavailableError(f"shard {self._shard_index} restarted during the attempt")
         _, sums, proximal = await staged.reduction
-        state = await run_blocking(
-            staged.base.apply_step, sums, proximal, request.step, request.frequent_features
-        )
-        is_statistics = staged.base.summary is None
+        base, arguments = staged.base, (sums, proximal, request.step, request.frequent_features)
+        hosted = await run_blocking(lambda: host_state(base.state.apply_step(*arguments), base))
+        state, is_statistics = hosted.state, base.state.summary is None
         if staged is self._staged:
-            new_parts = [] if state.summary is None else state.parts[: 1 + is_statistics]
-            self._publish_parts([memoryview(part) for part in new_parts])
+            self._publish_model(None if state.summary is None else hosted.source, has_step=True)
 
         def encode_part(part: int) -> tuple[Digest, Buffer]:
             if part in (COLUMNS_PART, LIMITS_PART) and not is_statistics:
@@ -139,26 +170,31 @@ class ShardHost:
             if digest not in request.shard.parts
         )
         write_seconds = self._context.get_monotonic_time() - start_time
-        self._states.put_result(replace(request.shard, parts=parts, is_initial=False), state)
+        reference = replace(request.shard, parts=parts, is_initial=False)
+        self._states.put_result(reference, hosted)
         if staged is self._staged:
-            self.last_state = parts, state
+            self.last_state, self._result = (parts, hosted), (request.attempt_id, reference)
         sent_byte_count = self._context.network.sent_byte_count
         return StoredShard(parts, state.summary, write_seconds, sent_byte_count, state.slope_terms)
 
-    async def _get_state(self, reference: ShardReference) -> ShardState:
-        state = await self._states.get_result(reference, lambda: self._read_state(reference))
-        self.last_state = reference.parts, state
-        return state
+    async def _get_state(self, reference: ShardReference) -> HostedState:
+        hosted = await self._states.get_result(reference, lambda: self._read_state(reference))
+        if reference != self._base_reference or self._stored is None:
+            self.last_state = reference.parts, hosted
+        return hosted
 
-    async def _read_state(self, reference: ShardReference) -> ShardState:
+    async def _read_state(self, reference: ShardReference) -> HostedState:
         problem, index, blobs = self._plan.problem, self._shard_index, self._blobs
-        if not reference.is_initial:
-            return await read_shard(blobs, problem, index, reference.parts)
-        if reference.parts:
-            if self.last_state is not None and self.last_state[0] == reference.parts:
-                return continue_shard_state(problem, self.last_state[1])
-            return continue_shard_state(
-                problem, await read_shard(blobs, problem, index, reference.parts)
+        if not reference.parts:
+            pairs = await read_shard_weights(blobs, problem, index, self._plan.starting_weights)
+            return await run_blocking(
+                lambda: host_state(create_shard_state(problem, index, *pairs))
             )
-        pairs = await read_shard_weights(blobs, problem, index, self._plan.starting_weights)
-        return await run_blocking(create_shard_state, problem, index, *pairs)
+        if reference.is_initial and self.last_state and self.last_state[0] == reference.parts:
+            hosted = self.last_state[1]
+        else:
+            state = await read_shard(blobs, problem, index, reference.parts)
+            hosted = await run_blocking(host_state, state)
+        if reference.is_initial:
+            return hosted._replace(state=continue_shard_state(problem, hosted.state))
+        return hosted

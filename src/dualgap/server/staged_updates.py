@@ -4,9 +4,10 @@ import asyncio
 
 from dualgap.errors import UnavailableError
 from dualgap.runtime.concurrency import run_blocking, start_shared_task
+from dualgap.solver.exchange.model_source import HostedState
+from dualgap.solver.exchange.set_cache import AnnouncedSet
 from dualgap.solver.method.column_sums import ColumnSums
 from dualgap.solver.parameters import ProximalParameters, ShardSums
-from dualgap.solver.shard.state import ShardState
 from dualgap.solver.shard.updates import UpdateSum
 from dualgap.training.messages import SumUpdates
 
@@ -21,20 +22,20 @@ Reduction = tuple[ShardSums, ColumnSums, ProximalParameters]
 class StagedUpdates:
     """Updates are summed as they arrive. The sum is exact, so excluded ones can be subtracted."""
 
-    def __init__(self, base: ShardState) -> None:
+    def __init__(self, base: HostedState) -> None:
         self.base = base
         self.reduction: asyncio.Task[Reduction] | None = None
         self._total: UpdateSum | None = None
-        self._updates: dict[str, bytes] = {}
+        self._updates: dict[str, tuple[bytes, AnnouncedSet | None]] = {}
         self._summed_ids: set[str] = set()
         self._unsummed_byte_count = 0
         self._early_sum: asyncio.Task[None] | None = None
 
-    def stage_update(self, task_id: str, payload: bytes) -> bool:
+    def stage_update(self, task_id: str, payload: bytes, features: AnnouncedSet | None) -> bool:
         """Return False if the attempt is closed. A duplicate has no effect."""
         if self.reduction is not None:
             return False
-        self._updates.setdefault(task_id, payload)
+        self._updates.setdefault(task_id, (payload, features))
         is_large = len(payload) >= LARGE_UPDATE_BYTES
         self._unsummed_byte_count += EARLY_SUM_BYTES if is_large else len(payload)
         if self._unsummed_byte_count >= EARLY_SUM_BYTES and self._early_sum is None:
@@ -61,9 +62,9 @@ class StagedUpdates:
             await self._early_sum
 
         def compute_reduction() -> Reduction:
-            sums = self.base.add_updates(self._sum_updates(set(request.task_ids)))
+            sums = self.base.state.add_updates(self._sum_updates(set(request.task_ids)))
             self._updates, self._total = {}, None
-            reduction = self.base.reduce_updates(
+            reduction = self.base.state.reduce_updates(
                 sums,
                 request.proximal,
                 request.absent_fraction,
@@ -75,8 +76,9 @@ class StagedUpdates:
         return await run_blocking(compute_reduction)
 
     def _sum_updates(self, task_ids: set[str]) -> UpdateSum:
-        self._total = self._total or self.base.create_update_sum()
+        self._total = self._total or self.base.state.create_update_sum()
         for task_id in sorted(task_ids ^ self._summed_ids):
-            self._total.add_update(self._updates[task_id], 1 if task_id in task_ids else -1)
+            sign = 1 if task_id in task_ids else -1
+            self.base.source.add_update(self._total, *self._updates[task_id], sign)
         self._summed_ids = task_ids
         return self._total

@@ -4,8 +4,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from dualgap.model.objective import Objective
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import summarize_rows
+from dualgap.solver.exchange.direct import DirectExchange
+from dualgap.solver.exchange.feature_sets import compare_sets, create_feature_set
+from dualgap.solver.exchange.model_source import host_state
+from dualgap.solver.exchange.narrow_integers import narrow_integers
+from dualgap.solver.exchange.set_cache import AnnouncedSet, create_numbering
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 from dualgap.solver.local.batches import create_batch, create_row_settings
 from dualgap.solver.local.block_scanner import never_expire
@@ -14,12 +20,12 @@ from dualgap.solver.local.chunks import Visits, create_chunk
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
 from dualgap.solver.local.integer_repair import choose_dual_changes
-from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.numbering import EMPTY_NUMBERING
 from dualgap.solver.local.pass_runner import PassRows, PassRunner
 from dualgap.solver.local.ranked_copies import create_ranked_copies
 from dualgap.solver.local.records import create_records
 from dualgap.solver.local.scans import EVALUATION, UNSET_DUAL, Limbs, Scan, ThreadSums, scan_tiles
+from dualgap.solver.local.shard_features import divide_numbering
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
 from dualgap.solver.parameters import DualRepair, IntegerRepair
 from dualgap.solver.problem import Problem, create_problem
@@ -46,6 +52,19 @@ def load_block_kernels() -> None:
     pass_rows = PassRows(selection, [block], create_table([block], selection, Targets(())))
     repair, generator = IntegerRepair(0, (0,), (0.0,)), np.random.default_rng(0)
     choose_dual_changes(problem, repair, pass_rows, np.zeros(2, np.int64), generator)
+    _load_set_kernels()
+
+
+def _load_set_kernels() -> None:
+    """Load the kernels for a bitmap of features, for a changed set and for large values."""
+    layout, positions = ShardLayout(1, 0), np.arange(2, dtype=np.uint32)
+    for features in (positions, positions * np.uint32(2**20)):
+        divide_numbering(create_numbering(features), layout)(0)
+    old, new = (create_feature_set(item, positions[:0]) for item in (positions[:1], positions))
+    change, announcement = compare_sets(old, new)
+    change.move_values(np.zeros(1))
+    AnnouncedSet(announcement, AnnouncedSet(old.announce_positions()))
+    narrow_integers(np.full(2, 2**20)).take_values(positions)
 
 
 def load_round_kernels() -> None:
@@ -54,10 +73,12 @@ def load_round_kernels() -> None:
     solver.add_blocks({0: pack_rows(rows)})
     shard = create_shard_state(problem, 0, np.zeros(0, np.int64), np.zeros(0))
     selection, duals = [BlockSelection(0)], np.full(2, UNSET_DUAL)
+    hosted, exchange = host_state(shard), DirectExchange()
     for _ in range(2):
         parameters = replace(plan_step(problem, state), measures_gram=True)
-        payloads = [ModelPayloads(*shard.parts[:2])]
-        step = StepInput(problem, parameters, payloads, selection, duals)
+        (features,), _ = solver.list_feature_sets(problem)
+        models = [exchange.pull_model(hosted, features)]
+        step = StepInput(problem, parameters, models, selection, duals)
         if parameters.is_statistics:
             result = solver.compute_statistics(step, never_expire)
             duals = np.asarray(result.duals)
@@ -69,12 +90,12 @@ def load_round_kernels() -> None:
             solver.prepare_step(step, None)
             result = solver.encode_updates(solver.solve_step(step, None, 0, never_expire))
         total = shard.create_update_sum()
-        total.add_update(result.updates[0], 1)
+        exchange.add_update(hosted, total, result.updates[0])
         sums = shard.add_updates(total)
         reduction = shard.reduce_updates(sums, parameters.proximal, 0.0, None)
         decision = decide_step(problem, state, parameters, [result.report], [reduction], True)
         shard = shard.apply_step(sums, parameters.proximal, decision.step)
-        state = complete_step(problem, decision, [shard.summary])
+        state, hosted = complete_step(problem, decision, [shard.summary]), host_state(shard, hosted)
     decode_shard_state(problem, 0, list(map(shard.encode_part, PARTS)))
 
 

@@ -12,6 +12,8 @@ from dualgap.solver.problem import Problem
 # The leader plans with this fraction of a worker's memory.
 MAX_MEMORY_FRACTION = 0.8
 SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 40
+# At the target size, each of 64 workers has a quarter of a server's columns, in 5 bytes each.
+FEATURE_SET_FRACTION = 0.15
 # A working copy, two compact copies and the encoded changes.
 DUAL_BYTES_PER_ROW = 16
 MAX_RESIDENT_FRACTION = 0.9
@@ -25,6 +27,12 @@ Key = TypeVar("Key")
 
 def estimate_shard_bytes(problem: Problem) -> float:
     return SERVER_BYTES_PER_COLUMN * problem.column_count / problem.shard_count
+
+
+def compute_set_capacity(memory_byte_count: int | None, shard_byte_count: float) -> float:
+    """Return the bytes in which a server caches its workers' feature sets, beside its shards."""
+    available = memory_byte_count or math.inf
+    return min(FEATURE_SET_FRACTION * available, available - shard_byte_count)
 
 
 def estimate_dual_bytes(row_count: int) -> int:

@@ -1,11 +1,15 @@
 """The messages of a round, in the order in which they are sent."""
 
-from typing import Literal
+from collections.abc import Sequence
+from typing import Literal, Self
 
 import msgspec
+import numpy as np
 
 from dualgap.errors import InternalError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId
+from dualgap.solver.exchange.feature_sets import Announcement
+from dualgap.solver.exchange.selections import ModelQuery, ModelSelection
 from dualgap.solver.parameters import (
     ColumnSummary,
     PendingSlopes,
@@ -72,6 +76,41 @@ class ShardReference(msgspec.Struct, frozen=True, array_like=True):
     parts: ShardParts
     is_initial: bool = False
 
+    @classmethod
+    def create(cls, plan: Digest, index: int, parts: ShardParts, round_number: int) -> Self:
+        return cls(plan, index, parts, round_number == 0 or not parts)
+
+
+class ShardName(msgspec.Struct, frozen=True, array_like=True):
+    """How a worker names a ShardReference: by the fields of its RunAttempt.
+
+    The server has the result of the attempt parent_id in memory, or else reads the manifest base.
+    """
+
+    plan: Digest
+    shard_index: int
+    base: Digest
+    parent_id: AttemptId | None
+
+
+class ShardServers(msgspec.Struct, frozen=True, array_like=True):
+    """indices has a uint16 for each shard, which selects the address of its server."""
+
+    addresses: tuple[str, ...]
+    indices: bytes
+
+    @classmethod
+    def create(cls, addresses: Sequence[str]) -> Self:
+        indices = {address: index for index, address in enumerate(dict.fromkeys(addresses))}
+        return cls(tuple(indices), np.array([indices[item] for item in addresses], "<u2").tobytes())
+
+    @property
+    def shard_count(self) -> int:
+        return len(self.indices) // 2
+
+    def list_addresses(self) -> list[str]:
+        return [self.addresses[index] for index in np.frombuffer(self.indices, "<u2").tolist()]
+
 
 class WorkerResult(msgspec.Struct, frozen=True, tag=True):
     """A worker has staged its update on every shard, and its new duals are durable.
@@ -110,9 +149,12 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     """Leader to worker: run one step on the blocks of groups, starting from their duals.
 
     groups has all blocks that it owns, and selected_block_ids restricts a statistics pass or an
-    evaluation. shards has a server address and the base state for each shard. The worker aims to
-    reply within time_limit_seconds of receiving this, with partial work if necessary. It repeats a
-    failed transfer for up to timeout seconds. A repeated request gets the same reply.
+    evaluation. The worker aims to reply within time_limit_seconds of receiving this, with partial
+    work if necessary. It repeats a failed transfer for up to timeout seconds. A repeated request
+    gets the same reply.
+
+    model_digest identifies the shards' model in the manifest base, unless that is not stored.
+    parent_id is the attempt whose step gave those shards, if this leader ran it.
     """
 
     attempt_id: AttemptId
@@ -123,16 +165,21 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     round: int
     write_sequence: int = msgspec.field(name="stamp")
     parameters: StepParameters
-    shards: tuple[tuple[str, ShardReference], ...]
+    shards: ShardServers
     groups: tuple[DualGroup, ...]
     selected_block_ids: tuple[int, ...] | None
     phase: Phase
     time_limit_seconds: float
     timeout: float
+    model_digest: Digest | None = None
+    parent_id: AttemptId | None = None
 
     @property
     def is_evaluation(self) -> bool:
         return self.phase == "evaluation"
+
+    def name_shard(self, index: int) -> ShardName:
+        return ShardName(self.plan, index, self.base, self.parent_id)
 
 
 class RunTask(Request[WorkerResult | TransferFailure], frozen=True):
@@ -161,7 +208,7 @@ class ReviseAttempt(Request[None], frozen=True):
     attempt_id: AttemptId
     revision: int
     time_limit_seconds: float
-    shard_addresses: tuple[str, ...]
+    shards: ShardServers
 
 
 class ResendUpdate(Request[None], frozen=True):
@@ -173,31 +220,33 @@ class ResendUpdate(Request[None], frozen=True):
     address: str
 
 
-class PullParts(Request[list[memoryview]], frozen=True, array_like=True):
-    """Worker to server: return some parts of a shard's state."""
+class PullBase(Request[ModelSelection], frozen=True, array_like=True):
+    """Worker to server: return the model of the attempt's base."""
 
     attempt_id: AttemptId
-    shard: ShardReference
-    parts: tuple[int, ...]
+    shard: ShardName
+    query: ModelQuery
 
 
 class PushUpdate(Request[bool], frozen=True, array_like=True):
-    """Worker to server: stage an update. The reply is False if the attempt is closed."""
+    """Worker to server: stage a ShardUpdate. The reply is False if the attempt is closed."""
 
     task_id: str
     attempt_id: AttemptId
-    shard: ShardReference
+    shard: ShardName
     payload: bytes
+    features: Announcement | None
 
 
-class PullModel(Request[list[memoryview]], frozen=True, array_like=True):
-    """Worker to server: wait for the attempt's step, and return the model that it gives.
+class PullModel(Request[ModelSelection | None], frozen=True, array_like=True):
+    """Worker to server: wait for the attempt's step, and return the model that it gives, if any.
 
-    That model is not committed yet. The reply has its first parts, as far as they are new.
+    That model is not committed yet.
     """
 
     attempt_id: AttemptId
-    shard: ShardReference
+    shard: ShardName
+    query: ModelQuery
     timeout: float
 
 

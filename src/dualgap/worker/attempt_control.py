@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from dualgap.errors import InternalError, UnavailableError
+from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.training.messages import ReviseAttempt, RunAttempt
 
 Reply = TypeVar("Reply")
@@ -23,14 +24,16 @@ class AttemptControl:
     """Create it when request arrives. Only a clock may be called from another thread.
 
     updates are those that the task has staged, which the new server of a shard needs again.
+    addresses has the current one of each shard.
     """
 
     def __init__(self, request: RunAttempt, get_time: Callable[[], float]) -> None:
         self.request = request
         self.is_cancelled = False
-        self.updates: Sequence[bytes] | None = None
-        addresses = tuple(address for address, _ in request.shards)
-        self._state = ReviseAttempt(request.attempt_id, 0, request.time_limit_seconds, addresses)
+        self.updates: Sequence[ShardUpdate] | None = None
+        self.addresses = request.shards.list_addresses()
+        limit = request.time_limit_seconds
+        self._state = ReviseAttempt(request.attempt_id, 0, limit, request.shards)
         self._get_time = get_time
         self._start_time = get_time()
         self._calls: dict[int, asyncio.Timeout] = {}
@@ -38,10 +41,10 @@ class AttemptControl:
     def revise_attempt(self, revision: ReviseAttempt) -> None:
         previous = self._state
         if revision.attempt_id == previous.attempt_id and revision.revision > previous.revision:
-            self._state = revision
+            self._state, addresses = revision, self.addresses
+            self.addresses = revision.shards.list_addresses()
             for index, call in self._calls.items():
-                is_moved = revision.shard_addresses[index] != previous.shard_addresses[index]
-                if is_moved and not call.expired():
+                if self.addresses[index] != addresses[index] and not call.expired():
                     call.reschedule(0)
 
     def create_clock(self, reserved_seconds: float) -> Callable[[], float]:
@@ -65,7 +68,7 @@ class AttemptControl:
         """Repeat call with the shard's current address until it succeeds or the timeout ends."""
         end_time = self._get_time() + self.request.timeout
         while True:
-            address = self._state.shard_addresses[index]
+            address = self.addresses[index]
             try:
                 async with asyncio.timeout(None) as self._calls[index]:
                     return await call(address)

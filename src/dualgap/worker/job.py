@@ -2,7 +2,7 @@
 
 import contextlib
 import dataclasses
-from collections.abc import Awaitable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Sequence
 from itertools import chain
 
 import xxhash
@@ -13,10 +13,10 @@ from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.runtime.tasks import TaskSet
+from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.solver.local.block_table import StateMismatchError
 from dualgap.solver.local.compact_duals import compact_duals
-from dualgap.solver.local.model import ModelPayloads
-from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
+from dualgap.solver.local.worker_solver import FeatureSets, StepInput, StepResult, WorkerSolver
 from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
@@ -57,6 +57,7 @@ class WorkerJob:
         self._selection = Selection([], {})
         self._sending_seconds = 0.0
         self._preparation = TaskSet()
+        self._is_temporary = False
 
     async def load_blocks(self, request: LoadBlocks) -> int:
         """Return the stored size of the blocks that were not in memory."""
@@ -86,15 +87,17 @@ class WorkerJob:
     ) -> WorkerResult | TransferFailure:
         if not request.blocks:
             return await self.run_attempt(control)
-        store, exchange = self._store.create_temporary_store(), self._exchange.copy_cache()
+        store, exchange = self._store.create_temporary_store(), ShardExchange(self._context)
         store.lock = self._store.lock  # Tasks load concurrently, but each scan uses all threads.
         job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem)
         job._blocks = {block.block_id: block for block in request.blocks}
-        with contextlib.closing(store), job._preparation:  # It has no next pass.
+        job._is_temporary = True
+        with contextlib.closing(store):
             return await job.run_attempt(control)
 
     async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
-        self._preparation.cancel_tasks()
+        if control.request.phase != "pass" or not self._exchange.is_prefetching(control.request):
+            self._preparation.cancel_tasks()
         try:
             return await self._run_attempt(control, PhaseTimer(self._context.get_monotonic_time))
         except ShardUnavailableError as error:
@@ -126,17 +129,12 @@ class WorkerJob:
             if rows is not None:
                 await rows
         timer.end_phase("load")
-        payloads, model_byte_count = list[ModelPayloads](), 0
-        if self._problem.is_warm or request.phase != "statistics":
-            payloads, model_byte_count = await self._exchange.pull_model(control)
-        timer.end_phase("pull")
+        models = await self._exchange.get_cached_models(control) if self._has_model(request) else ()
+        self._preparation.cancel_tasks()
+        step = StepInput(self._problem, request.parameters, models, selected.items, duals)
         staged_group, dual_content = None, b""
         with TaskSet() as tasks:
-            async with store.lock:
-                if not store.has_blocks(selected):
-                    raise UnavailableError("the rows of this attempt were released")
-                step = StepInput(self._problem, request.parameters, payloads, selected.items, duals)
-                result = await store.run_solver(self._compute_result, control, step, timer)
+            async with self._run_step(control, step, selected, timer) as result:
                 is_complete = result.completed_count == len(block_ids)
                 has_update = request.phase == "pass" or (is_complete and not request.is_evaluation)
                 # The duals are the larger transfer, so they leave while the updates are encoded.
@@ -157,9 +155,9 @@ class WorkerJob:
                 await gather_results(transfers)
                 timer.end_phase("push")
                 self._record_result(request, staged_group, result, timer)
-                self._preparation.start_task(
-                    self._prepare_next_pass(request, assigned_ids, payloads, result.updates)
-                )
+                if not self._is_temporary:
+                    preparation = self._prepare_next_pass(control, assigned_ids, result.updates)
+                    self._preparation.start_task(preparation)
         return WorkerResult(
             attempt_id=request.attempt_id,
             base=request.base,
@@ -170,13 +168,38 @@ class WorkerJob:
             completed_fraction=result.report.processed_row_count / result.report.row_count,
             phase_seconds=timer.phase_seconds,
             traffic={
-                "model_bytes": model_byte_count,
-                "update_bytes": sum(map(len, result.updates)),
+                **self._exchange.pop_traffic(),
+                "update_bytes": sum(len(update.payload) for update in result.updates),
                 "dual_bytes": len(dual_content),
                 "touched_features": store.count_features(),
             },
             sent_byte_count=self._context.network.sent_byte_count,
         )
+
+    def _has_model(self, request: RunAttempt) -> bool:
+        return self._problem.is_warm or request.phase != "statistics"
+
+    @contextlib.asynccontextmanager
+    async def _run_step(
+        self, control: AttemptControl, step: StepInput, selected: Selection, timer: PhaseTimer
+    ) -> AsyncIterator[StepResult]:
+        """Pull the models that step lacks, and keep the store's lock from the computation on.
+
+        A load can change the feature sets during a pull, which is then repeated for the changes.
+        """
+        while True:
+            timer.end_phase("pull")
+            async with self._store.lock:
+                if not self._store.has_blocks(selected):
+                    raise UnavailableError("the rows of this attempt were released")
+                result = await self._store.run_solver(self._compute_result, control, step, timer)
+                if isinstance(result, StepResult):
+                    yield result
+                    return
+            timer.end_phase("decode")
+            is_temporary = result.is_temporary or self._is_temporary
+            models = await self._exchange.pull_models(control, result.sets, is_temporary)
+            step = step._replace(models=models)
 
     def _record_result(
         self, request: RunAttempt, group: DualGroup | None, result: StepResult, timer: PhaseTimer
@@ -191,28 +214,32 @@ class WorkerJob:
         return self._selection
 
     async def _prepare_next_pass(
-        self,
-        request: RunAttempt,
-        assigned_ids: list[int],
-        base: Sequence[ModelPayloads],
-        updates: Sequence[bytes],
+        self, control: AttemptControl, assigned_ids: list[int], updates: Sequence[ShardUpdate]
     ) -> None:
-        """Assume that request is committed, and that this worker keeps its blocks."""
-        if (payloads := await self._exchange.prefetch_model(request, base)) is None:
-            return
+        """Assume that the attempt is committed, and that this worker keeps its blocks."""
+        request, store, problem = control.request, self._store, self._problem
         block_ids = [item for item in sorted(assigned_ids) if not self._blocks[item].is_retired]
-        selected, store = self._select_blocks(block_ids), self._store
+        selected = self._select_blocks(block_ids)
         last_updates = updates if request.phase == "pass" else None
         async with store.lock:
-            if block_ids and store.has_blocks(selected):
-                await store.run_solver(
-                    WorkerSolver.apply_model, self._problem, payloads, selected.items, last_updates
-                )
+            if not (block_ids and store.has_blocks(selected)):
+                return
+            sets, _ = await store.run_solver(WorkerSolver.list_feature_sets, problem)
+        async for models in self._exchange.prefetch_models(request, control.addresses, sets):
+            async with store.lock:
+                if store.has_blocks(selected):
+                    arguments = problem, models, selected.items, last_updates
+                    await store.run_solver(WorkerSolver.apply_models, *arguments)
 
     def _compute_result(
         self, solver: WorkerSolver, control: AttemptControl, step: StepInput, timer: PhaseTimer
-    ) -> StepResult:
+    ) -> StepResult | FeatureSets:
+        """Return the feature sets instead, unless step has the models for them."""
         request = control.request
+        if self._has_model(request):
+            sets = solver.list_feature_sets(self._problem, step)
+            if not sets.match_models(step.models):
+                return sets
         if request.phase != "pass":
             solver.prepare_scan(step)
             timer.end_phase("decode")

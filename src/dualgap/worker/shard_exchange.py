@@ -1,104 +1,150 @@
 """A worker's transfers with the shards: pulling the model and pushing updates."""
 
 import asyncio
-from collections.abc import Hashable, Sequence
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
-from dualgap.errors import DualgapError, UnavailableError
+from dualgap.errors import DualgapError, InternalError, UnavailableError, UnknownFeatureSetError
+from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
-from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.concurrency import Notifier, gather_results, has_task_failed, run_blocking_if
 from dualgap.runtime.tasks import TaskSet
-from dualgap.solver.kernels.arrays import Buffer
-from dualgap.solver.local.model import ModelPayloads
-from dualgap.solver.shard.state import COLUMNS_PART, MODEL_PART
-from dualgap.storage.digests import compute_digest
-from dualgap.training.messages import (
-    PullModel,
-    PullParts,
-    PushUpdate,
-    RunAttempt,
-    ShardReference,
+from dualgap.solver.exchange.feature_sets import MAX_INLINE_FEATURE_COUNT, Announcement, FeatureSet
+from dualgap.solver.exchange.selections import (
+    ChecksumError,
+    ModelPull,
+    ModelQuery,
+    ModelSelection,
+    SelectedModel,
+    compute_model_digest,
 )
+from dualgap.solver.exchange.updates import ShardUpdate
+from dualgap.training.messages import PullBase, PullModel, PushUpdate, RunAttempt
 from dualgap.transport.calls import Network
 from dualgap.worker.attempt_control import AttemptControl
 
+logger = logging.getLogger(__name__)
+# While prefetched models arrive, the records are set for at least this many features at a time.
+MIN_BATCH_FEATURE_COUNT = 2**22
+Models = Sequence[SelectedModel | None]
+SendQuery = Callable[[ModelQuery], Awaitable[ModelSelection | None]]
+
 
 class ShardExchange:
-    """It keeps the last payloads, with which a warm start begins.
+    """It keeps the last model of one feature space, from job to job, so that pulls bring changes.
 
-    Payloads are cached under their digests, so an uncommitted one is never mistaken for another.
+    An attempt uses only models with the digest of its base, and so never an uncommitted one.
     """
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._payloads: dict[Hashable, Buffer] = {}
+        self._models: list[SelectedModel | None] = []
         self._tasks = TaskSet()
-        # By the plan and the round that they are for, and by server address and shard index.
-        self._prefetches: dict[Hashable, asyncio.Task[list[memoryview]]] = {}
-        self._byte_count = 0
+        # The attempt whose step gives the prefetched models, and each shard's address and pull.
+        self._prefetch_id: AttemptId | None = None
+        self._prefetches: list[tuple[str, asyncio.Task[SelectedModel | None]]] = []
+        self._traffic = {"model_bytes": 0, "feature_set_bytes": 0}
 
-    def copy_cache(self) -> "ShardExchange":
-        """Return an exchange with the same payloads, whose pulls cancel no prefetch of this one."""
-        exchange = ShardExchange(self._context)
-        exchange._payloads = dict(self._payloads)
-        return exchange
+    def pop_traffic(self) -> dict[str, int]:
+        """Return the bytes of the pulls since the last call."""
+        traffic, self._traffic = self._traffic, dict.fromkeys(self._traffic, 0)
+        return traffic
 
-    async def pull_model(self, control: AttemptControl) -> tuple[list[ModelPayloads], int]:
-        """Return the payloads of each shard, and the bytes that arrived since the last call."""
-        request, cached = control.request, self._payloads
-        all_keys = [_list_keys(shard) for _, shard in request.shards]
+    def is_prefetching(self, request: RunAttempt) -> bool:
+        """Tell whether the last prefetch was for the base of request."""
+        return self._prefetch_id is not None and self._prefetch_id == request.parent_id
 
-        async def pull_shard(index: int, address: str) -> None:
-            keys = all_keys[index]
-            prefetch = self._prefetches.get((request.plan, request.round, address, index))
-            if prefetch is not None and keys[MODEL_PART] not in cached:
-                await asyncio.wait([prefetch])
-            if parts := tuple(part for part, key in enumerate(keys) if key not in cached):
-                call = PullParts(request.attempt_id, request.shards[index][1], parts)
-                reply = await self._context.network.call(address, call, request.timeout)
-                cached.update(zip(map(keys.__getitem__, parts), reply, strict=True))
-                self._byte_count += sum(map(len, reply))
+    async def get_cached_models(self, control: AttemptControl) -> Sequence[SelectedModel]:
+        """Return the base of the attempt, for any feature sets, or nothing if it is incomplete."""
 
-        await gather_results(
-            control.call_shard(index, partial(pull_shard, index))
-            for index, keys in enumerate(all_keys)
-            if not cached.keys() >= set(keys)
-        )
-        self._tasks.cancel_tasks()
-        self._payloads = {key: cached[key] for keys in all_keys for key in keys}
-        byte_count, self._byte_count, self._prefetches = self._byte_count, 0, {}
-        return [ModelPayloads(*map(cached.__getitem__, keys)) for keys in all_keys], byte_count
+        async def wait_for_prefetch(index: int, address: str) -> None:
+            if prefetches[index][0] == address:
+                await asyncio.wait([prefetches[index][1]])
 
-    async def prefetch_model(
-        self, request: RunAttempt, base: Sequence[ModelPayloads]
-    ) -> list[ModelPayloads] | None:
-        """Pull the model that follows from a finished attempt, while the leader commits it."""
+        if self.is_prefetching(control.request):
+            prefetches = self._prefetches
+            await gather_results(
+                control.call_shard(index, partial(wait_for_prefetch, index))
+                for index, (_, task) in enumerate(prefetches)
+                if not task.done()
+            )
+        return self._find_base(control.request)
 
-        async def pull_shard(address: str, shard: ShardReference) -> list[memoryview]:
+    async def pull_models(
+        self, control: AttemptControl, sets: Sequence[FeatureSet], is_temporary: bool
+    ) -> Sequence[SelectedModel]:
+        """Return the base of the attempt for sets. Temporary ones replace no cached model."""
+
+        async def pull_shard(index: int, address: str) -> SelectedModel:
+            async def send_query(query: ModelQuery) -> ModelSelection:
+                call = PullBase(request.attempt_id, request.name_shard(index), query)
+                return await self._context.network.call(address, call, request.timeout)
+
+            model = await self._pull_model(send_query, sets[index], known[index], is_temporary)
+            assert model is not None
+            return model
+
+        async def get_model(index: int) -> SelectedModel:
+            if base and base[index].features.digest == sets[index].digest:
+                return base[index]
+            model = await control.call_shard(index, partial(pull_shard, index))
+            known[index] = model
+            return model
+
+        request, base = control.request, self._find_base(control.request)
+        known: list[SelectedModel | None] = [None] * len(sets) if is_temporary else self._models
+        models = await gather_results(map(get_model, range(len(sets))))
+        if request.model_digest not in (None, compute_model_digest(item.key for item in models)):
+            raise InternalError(f"the shards do not have the model of manifest {request.base}")
+        return models
+
+    async def prefetch_models(
+        self, request: RunAttempt, addresses: Sequence[str], sets: Sequence[FeatureSet]
+    ) -> AsyncIterator[Models]:
+        """Pull the model that follows from a finished attempt, while the leader commits it.
+
+        Yield the models that have arrived so far. The pulls outlive the iteration.
+        """
+
+        timeout, pending_count, feature_count, arrivals = request.timeout, len(sets), 0, Notifier()
+
+        async def pull_shard(index: int, known: SelectedModel | None) -> SelectedModel | None:
+            async def send_query(query: ModelQuery) -> ModelSelection | None:
+                call = PullModel(request.attempt_id, request.name_shard(index), query, timeout)
+                return await self._context.network.call(addresses[index], call, timeout)
+
             with suppress(DualgapError):
-                call = PullModel(request.attempt_id, shard, request.timeout)
-                reply = await self._context.network.call(address, call, request.timeout)
-                self._payloads.update((compute_digest(payload), payload) for payload in reply)
-                self._byte_count += sum(map(len, reply))
-                return reply
-            return []
+                models[index] = await self._pull_model(send_query, sets[index], known, False)
+            return models[index]
 
+        def record_arrival(index: int, _: object) -> None:
+            nonlocal pending_count, feature_count
+            pending_count -= 1
+            feature_count += sets[index].feature_count
+            if not pending_count or feature_count >= MIN_BATCH_FEATURE_COUNT:
+                arrivals.notify_waiters()
+
+        self._find_base(request)
         self._tasks.cancel_tasks()
-        tasks = [self._tasks.start_task(pull_shard(*location)) for location in request.shards]
-        self._prefetches = {
-            (request.plan, request.round + 1, address, shard.shard_index): task
-            for (address, shard), task in zip(request.shards, tasks, strict=True)
-        }
-        await asyncio.wait(tasks)
-        if not all(replies := [task.result() for task in tasks]):
-            return None
-        return [
-            ModelPayloads(*reply) if len(reply) > 1 else base[index]._replace(model=reply[0])
-            for index, reply in enumerate(replies)
+        models: list[SelectedModel | None] = [None] * len(sets)
+        self._prefetch_id = request.attempt_id
+        self._prefetches = [
+            (addresses[index], self._tasks.start_task(pull_shard(index, known)))
+            for index, known in enumerate(self._models)
         ]
+        for index, (_, task) in enumerate(self._prefetches):
+            task.add_done_callback(partial(record_arrival, index))
+        is_complete = False
+        while not is_complete:
+            if pending_count and feature_count < MIN_BATCH_FEATURE_COUNT:
+                await arrivals.wait_for_notification(None)
+            feature_count, is_complete = 0, not pending_count
+            if any(models):
+                yield list(models)
 
-    async def push_updates(self, control: AttemptControl, updates: Sequence[bytes]) -> None:
+    async def push_updates(self, control: AttemptControl, updates: Sequence[ShardUpdate]) -> None:
         async def push_slice(index: int) -> bool:
             push = partial(push_update, self._context.network, control.request, updates, index)
             return await control.call_shard(index, push)
@@ -107,15 +153,69 @@ class ShardExchange:
             raise UnavailableError(f"attempt {control.request.attempt_id} is closed")
         control.updates = updates
 
+    def _find_base(self, request: RunAttempt) -> Sequence[SelectedModel]:
+        """Unless the models are the base of request, the prefetched ones replace them."""
+
+        def list_base() -> list[SelectedModel]:
+            models = list(filter(None, self._models))
+            is_base = compute_model_digest(item.key for item in models) == request.model_digest
+            return models if is_base else []
+
+        if base := list_base():
+            return base
+        models = list(self._models)
+        for index, (_, task) in enumerate(self._prefetches):
+            if task.done() and not has_task_failed(task):
+                models[index] = task.result() or models[index]
+        self._tasks.cancel_tasks()
+        count = request.shards.shard_count
+        self._models = models if len(models) == count else [None] * count
+        self._prefetch_id, self._prefetches = None, []
+        return list_base()
+
+    async def _pull_model(
+        self,
+        send_query: SendQuery,
+        features: FeatureSet,
+        known: SelectedModel | None,
+        is_temporary: bool,
+    ) -> SelectedModel | None:
+        async def send_pull() -> ModelSelection | None:
+            self._traffic["feature_set_bytes"] += pull.query.features.count_bytes()
+            return await send_query(pull.query)
+
+        is_large = features.feature_count > MAX_INLINE_FEATURE_COUNT
+        is_changed = known is not None and known.features.digest != features.digest
+        pull = await run_blocking_if(
+            is_large and is_changed, ModelPull, features, known, is_temporary
+        )
+        try:
+            reply = await send_pull()
+        except UnknownFeatureSetError:
+            pull = ModelPull(features, known, is_temporary, sends_positions=True)
+            reply = await send_pull()
+        if reply is None:
+            return None
+        self._traffic["model_bytes"] += reply.count_bytes()
+        try:
+            return await run_blocking_if(is_large, pull.decode_reply, reply)
+        except ChecksumError:
+            logger.exception("model_changes_discarded")
+            return await self._pull_model(send_query, features, None, is_temporary)
+
 
 async def push_update(
-    network: Network, request: RunAttempt, updates: Sequence[bytes], index: int, address: str
+    network: Network, request: RunAttempt, updates: Sequence[ShardUpdate], index: int, address: str
 ) -> bool:
-    call = PushUpdate(request.task_id, request.attempt_id, request.shards[index][1], updates[index])
-    return await network.call(address, call, request.timeout)
+    async def send_update(announcement: Announcement | None) -> bool:
+        shard = request.name_shard(index)
+        call = PushUpdate(request.task_id, request.attempt_id, shard, payload, announcement)
+        return await network.call(address, call, request.timeout)
 
-
-def _list_keys(shard: ShardReference) -> list[Hashable]:
-    """The state with which a job begins may not be stored."""
-    parts = MODEL_PART, COLUMNS_PART
-    return [shard.parts[part] if shard.parts else (shard, part) for part in parts]
+    payload, features = updates[index]
+    if features is None:
+        return await send_update(None)
+    try:
+        return await send_update(Announcement(features.digest))
+    except UnknownFeatureSetError:
+        return await send_update(features.announce_positions())

@@ -130,7 +130,7 @@ def test_workers_pull_each_model_once_during_its_commit(experiment):
     experiment.cluster.bus.send_observers.append(lambda source, target, name: names.append(name))
     experiment.simulation.run_scenario(lambda: experiment.run_job("job"))
     assert names.count("PullModel") == names.count("PushUpdate") > 0
-    assert "PullParts" not in names
+    assert "PullBase" not in names
 
 
 def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):

@@ -81,12 +81,14 @@ class AttemptRunner:
             round=pool.manifest.round + 1,
             write_sequence=write_sequence,
             parameters=parameters.scale_changes(sizes, groups),
-            shards=self._shards.get_locations(),
+            shards=self._shards.get_servers(),
             groups=(),
             selected_block_ids=None,
             phase=phase,
             time_limit_seconds=math.inf,
             timeout=timing.get_transfer_timeout(),
+            model_digest=self._shards.model_digest,
+            parent_id=self._shards.parent_id,
         )
         if not request.is_evaluation:
             blocks = {pool.workers[worker_id]: owned_blocks[worker_id] for worker_id in groups}

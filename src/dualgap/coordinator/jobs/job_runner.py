@@ -288,7 +288,7 @@ class JobRunner:
         )
         timer.end_phase("step")
         timer.split_phase("step", "fsync", max(shard.write_seconds for shard in stored))
-        self._shards.record_sent_bytes([shard.sent_byte_count for shard in stored])
+        self._shards.record_step(attempt_id, stored)
         groups = replace_groups(
             base.groups, [result.staged_group for result in results if result.staged_group]
         )

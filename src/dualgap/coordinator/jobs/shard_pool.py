@@ -11,14 +11,17 @@ import numpy as np
 
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import MemoryFullError, NotCertifiedError, UnavailableError
-from dualgap.membership.heartbeats import NodeIdentity
+from dualgap.membership.heartbeats import AttemptId, NodeIdentity
 from dualgap.runtime.concurrency import await_with_check, gather_results
 from dualgap.scheduling.timing import Timing
+from dualgap.solver.exchange.selections import compute_model_digest
 from dualgap.solver.problem import Problem
+from dualgap.solver.shard.state import WEIGHTS_PART
+from dualgap.storage.digests import Digest
 from dualgap.training.attempt import Attempt
-from dualgap.training.manifest import Manifest
+from dualgap.training.manifest import Manifest, ShardParts
 from dualgap.training.memory import compute_shard_capacity, find_shard_shortage
-from dualgap.training.messages import ResendUpdate, ShardReference
+from dualgap.training.messages import ResendUpdate, ShardReference, ShardServers, StoredShard
 from dualgap.transport.calls import Request
 
 logger = logging.getLogger(__name__)
@@ -73,6 +76,11 @@ class ShardPool:
         self._slow_servers: list[NodeIdentity] = []
         # The servers that were cut off when they got shards, because the job needs their memory.
         self._required_ids: set[str] = set()
+        # The last attempt with a step, and its result.
+        self._last_step: tuple[AttemptId | None, Sequence[ShardParts]] = None, ()
+        # The fields of RunAttempt.
+        self.model_digest: Digest | None = None
+        self.parent_id: AttemptId | None = None
 
     def assign_servers(self, manifest: Manifest) -> None:
         """Prepare an attempt whose base is manifest."""
@@ -80,13 +88,16 @@ class ShardPool:
         self._place_shards()
         self._moved_indices, self._earlier_calls = set(), []
         self._references = [
-            ShardReference(manifest.plan, index, parts, manifest.round == 0 or not parts)
+            ShardReference.create(manifest.plan, index, parts, manifest.round)
             for index, parts in enumerate(manifest.shards)
         ]
+        keys = (parts[:WEIGHTS_PART] for parts in manifest.shards)
+        self.model_digest = compute_model_digest(keys) if all(manifest.shards) else None
+        attempt_id, shards = self._last_step
+        self.parent_id = attempt_id if shards == manifest.shards else None
 
-    def get_locations(self) -> tuple[tuple[str, ShardReference], ...]:
-        """Return the server address and the base state of each shard."""
-        return tuple(zip((item.address for item in self._servers), self._references, strict=True))
+    def get_servers(self) -> ShardServers:
+        return self._addresses
 
     def has_silent_server(self) -> bool:
         """Tell whether a shard's server has missed a heartbeat, so that workers may wait for it."""
@@ -104,9 +115,10 @@ class ShardPool:
             seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
             self._term.membership.suspend_node(node_id, seconds)
 
-    def record_sent_bytes(self, sent_byte_counts: Sequence[int]) -> None:
-        for server, count in zip(self._servers, sent_byte_counts, strict=True):
-            self._term.membership.record_sent_bytes(server.node_id, count)
+    def record_step(self, attempt_id: AttemptId, shards: Sequence[StoredShard]) -> None:
+        self._last_step = attempt_id, tuple(shard.parts for shard in shards)
+        for server, shard in zip(self._servers, shards, strict=True):
+            self._term.membership.record_sent_bytes(server.node_id, shard.sent_byte_count)
 
     async def call_shards(
         self, attempt: Attempt, create_request: RequestFactory[Reply]
@@ -201,6 +213,7 @@ class ShardPool:
         current: list[str | None] = [server.node_id for server in previous]
         server_ids = place_shards(current or [None] * self._shard_count, available, capacities)
         self._servers = [available[server_id] for server_id in server_ids]
+        self._addresses = ShardServers.create([server.address for server in self._servers])
         self._required_ids = set(server_ids).intersection(self._term.membership.cut_off_ids)
         self._moved_indices.update(
             index for index, server in enumerate(previous) if server is not self._servers[index]

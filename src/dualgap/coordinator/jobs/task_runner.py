@@ -59,8 +59,8 @@ class TaskRunner:
         self._progress_seconds = 0.0
         # The tasks of a scan that may have missing blocks, and no backup tasks yet.
         self._open_ids = dict.fromkeys(attempt.tasks)
-        addresses = tuple(address for address, _ in attempt.request.shards)
-        self._revision = ReviseAttempt(attempt.request.attempt_id, 0, math.inf, addresses)
+        request = attempt.request
+        self._revision = ReviseAttempt(request.attempt_id, 0, math.inf, request.shards)
         self._start_times = term.context.get_monotonic_time(), term.membership.time
 
     async def run_tasks(self, requests: Mapping[str, RunAttempt], slow_ids: Iterable[str]) -> float:
@@ -192,7 +192,7 @@ class TaskRunner:
             self._attempt.request,
             task_id=task_id,
             incarnation=self._workers[task.worker_id].incarnation,
-            shards=self._shards.get_locations(),
+            shards=self._shards.get_servers(),
             groups=task.groups,
             selected_block_ids=task.selected_ids,
         )
@@ -215,13 +215,13 @@ class TaskRunner:
 
     def _revise_attempt(self, limit_seconds: float) -> None:
         self._shards.replace_lost_servers()
-        sent, addresses = self._revision, tuple(item[0] for item in self._shards.get_locations())
-        if addresses != sent.shard_addresses:
+        sent, servers = self._revision, self._shards.get_servers()
+        if servers != sent.shards:
             self._times.record_obstruction(self._get_elapsed_seconds())
         elif not limit_seconds < REVISION_FRACTION * sent.time_limit_seconds:
             return
         limit_seconds = min(limit_seconds, sent.time_limit_seconds)
-        self._revision = ReviseAttempt(sent.attempt_id, sent.revision + 1, limit_seconds, addresses)
+        self._revision = ReviseAttempt(sent.attempt_id, sent.revision + 1, limit_seconds, servers)
         tasks = self._attempt.pending_tasks.values()
         for worker_id in dict.fromkeys(task.worker_id for task in tasks):
             self._send_notification(worker_id, self._revision)

@@ -28,11 +28,16 @@ def encode_integers(values: Integers) -> bytes:
 
 def decode_integers(buffer: Buffer) -> Integers:
     content = decompress_bytes(memoryview(buffer)[_COUNT.size :])
-    (count,) = _COUNT.unpack_from(buffer)
+    count = count_integers(buffer)
     values = np.empty(min(count, len(content)), np.int64)
     if _read_integers(content, values) != len(content):
         raise InvalidInputError(f"{len(content)} bytes do not encode exactly {count} integers")
     return values
+
+
+def count_integers(buffer: Buffer) -> int:
+    count: int = _COUNT.unpack_from(buffer)[0]
+    return count
 
 
 def encode_indices(indices: Indices) -> bytes:

@@ -1,4 +1,4 @@
-"""Maps between the shards' payloads and a FeatureSpace: models arrive, and updates leave."""
+"""The records of a FeatureSpace, between the shards' models and the worker's updates."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -7,43 +7,26 @@ import numpy as np
 
 from dualgap.runtime.intrinsics import get_array_address, prefetch_address, prefetch_element
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
-from dualgap.solver.kernels.arrays import Buffer, Flags, Floats, Indices, Integers, Singles
+from dualgap.solver.exchange.feature_sets import FeatureSet, compare_sets
+from dualgap.solver.exchange.narrow_integers import ESCAPE, NarrowIntegers, SignedBytes
+from dualgap.solver.exchange.scale_codes import SHORT_CODE_COUNT, create_constants, find_constants
+from dualgap.solver.exchange.selections import ModelKey, SelectedModel
+from dualgap.solver.exchange.updates import ShardUpdate, decode_changes, encode_changes
+from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers, Records, Singles
+from dualgap.solver.kernels.codecs import decode_indices
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
-from dualgap.solver.kernels.limb_tables import decode_tables, encode_tables, gather_table
-from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights, StoreWeights
-from dualgap.solver.local.records import (
-    MAX_SINGLE,
-    SparseRecords,
-    create_records,
-    store_record,
-)
-from dualgap.solver.local.shard_features import OwnColumns, ShardFeatures
+from dualgap.solver.local.feature_space import FeatureSpace, Locations, ScanWeights, StoreWeights
+from dualgap.solver.local.records import MAX_SINGLE, SparseRecords, create_records, store_record
+from dualgap.solver.local.shard_features import ListedFeatures, ShardFeatures, divide_features
 from dualgap.solver.local.square_sums import RecordSums, SquareSums
-from dualgap.solver.method.columns import compute_column
-from dualgap.solver.method.frequent_columns import (
-    decode_features,
-    encode_singles,
-    select_columns,
-    shift_drifts,
-)
-from dualgap.solver.method.model_payloads import (
-    ShardModel,
-    compute_weights,
-    decode_model,
-)
+from dualgap.solver.method.columns import convert_to_grid
+from dualgap.solver.method.frequent_columns import decode_features, encode_singles
 from dualgap.solver.problem import Problem
 
 # S_kj is 0 for a feature whose rows have left the worker.
 _MAX_SIGMA = 2.0**30
 _LOOKAHEAD = 24
 _PART_LENGTH = 2**18
-
-
-class ModelPayloads(NamedTuple):
-    """The first two parts of a shard's state."""
-
-    model: Buffer
-    columns: Buffer
 
 
 class _OwnSums(NamedTuple):
@@ -54,20 +37,25 @@ class _OwnSums(NamedTuple):
     special: RecordSums
 
 
-class LocalModel:
-    """The records of a space, which follow from the payloads alone. It outlives a job.
+class _ColumnValues(NamedTuple):
+    """codes selects the rows of constants. changes are those of v in the last step, or empty."""
 
-    pass_inputs identifies what the records were set from, until anything changes them.
-    """
+    sigma: float
+    constants: Records
+    codes: SignedBytes
+    weight_indices: Integers
+    drift_indices: Integers
+    changes: Floats = np.zeros(0)
+
+
+class LocalModel:
+    """It outlives a job. A model must be for the set that list_feature_sets gives for its shard."""
 
     def __init__(self, space: FeatureSpace, square_sums: SquareSums) -> None:
         self._space, self._square_sums = space, square_sums
         self._layout: tuple[int, ...] | None = None
-        self._shards: dict[int, ShardFeatures] = {}
-        self._frequent_features = b""
-        # By shard: the indices in the list of the frequent features that the space has, and those.
-        self._frequent: dict[int, tuple[Integers, OwnColumns]] = {}
-        self._frequent_models: dict[int, ShardModel] = {}
+        self._shards: list[ShardFeatures] = []
+        self._frequent: tuple[object, ListedFeatures, Integers] | None = None
         self.release_records()
 
     @property
@@ -76,21 +64,34 @@ class LocalModel:
         return self._records
 
     def release_records(self) -> None:
-        self.pass_inputs: object = None
         self._records: SparseRecords | None = None
-        self._record_payloads: tuple[ModelPayloads, ...] | None = None
-        self._weights: tuple[tuple[ModelPayloads, ...], ScanWeights] | None = None
+        # By shard, the model whose weights the records have.
+        self._record_keys: dict[int, ModelKey] = {}
+        self._weights: tuple[list[ModelKey], ScanWeights] | None = None
+        self._pass_inputs: object = None
+        self._shard_inputs: dict[int, object] = {}
 
-    def get_weights(self, problem: Problem, payloads: Sequence[ModelPayloads]) -> ScanWeights:
-        def get_part(shard: int) -> tuple[Indices, Floats]:
-            model = self._decode_model(shard, payloads[shard].model)
-            indices, scales, locations = self._shards[shard].decode_columns()
-            weights = model.weight_indices.take(indices)
-            return locations.ranks, compute_weights(model._replace(weight_indices=weights), scales)
+    def start_pass(self) -> None:
+        """The pass changes the records, which apply_models must have set for every shard."""
+        if len(self._record_keys) < len(self._shards):
+            raise ValueError(f"only {len(self._record_keys)} shards have a model for their set")
+        self._pass_inputs = None
 
+    def list_feature_sets(self, problem: Problem) -> list[FeatureSet]:
+        space = self._space
+        space.update_numberings()
+        if self._layout != (layout := (space.generation, *problem.layout)):
+            self.release_records()
+            self._layout, self._frequent = None, None
+            self._layout, self._shards = layout, divide_features(space, problem.layout)
+        return [shard.features for shard in self._shards]
+
+    def get_weights(self, problem: Problem, models: Sequence[SelectedModel]) -> ScanWeights:
         def decode_weights(store_part: StoreWeights) -> list[bool]:
-            shards = range(problem.shard_count)
-            return threads.map_items(lambda shard: store_part(*get_part(shard)), shards)
+            return threads.map_items(
+                lambda pair: store_part(pair[0].list_ranks(), pair[1].compute_weights()),
+                zip(self._shards, models, strict=True),
+            )
 
         def copy_weights(store_part: StoreWeights) -> list[bool]:
             """A worker has usually set its records for a next pass, and they are in rank order."""
@@ -100,105 +101,135 @@ class LocalModel:
             parts = (slice(start, min(len(weights), start + _PART_LENGTH)) for start in starts)
             return threads.map_items(lambda part: store_part(part, weights[part]), parts)
 
-        self._update_columns(problem, payloads)
-        if self._weights is None or self._weights[0] != tuple(payloads):
-            self._weights, threads = None, self._space.threads
-            visit = copy_weights if self._record_payloads == tuple(payloads) else decode_weights
-            self._weights = tuple(payloads), self._space.collect_weights(visit)
+        if not all(self._select_current_models(problem, models)):
+            raise ValueError("a shard's model is not for its current feature set")
+        keys, threads = [model.key for model in models], self._space.threads
+        if self._weights is None or self._weights[0] != keys:
+            self._weights = None
+            visit = copy_weights if self._record_keys == dict(enumerate(keys)) else decode_weights
+            self._weights = keys, self._space.collect_weights(visit)
         return self._weights[1]
 
-    def apply_payloads(
+    def apply_models(
         self,
         problem: Problem,
-        payloads: Sequence[ModelPayloads],
-        last_updates: Sequence[Buffer] | None,
+        models: Sequence[SelectedModel | None],
+        last_updates: Sequence[ShardUpdate] | None,
         change_scale: float,
         thread_count: int,
+        selection: object,
     ) -> None:
-        """Set every record for a pass on thread_count threads over the blocks of the square sums.
+        """Set the records for a pass on thread_count threads over selection, the blocks of the
+        square sums. Skip the shards that lack a model for their set, or have these inputs already.
 
         last_updates are the worker's own in the model's step.
         """
 
-        def apply_payload(shard: int) -> bool:
-            own = self._shards[shard]
-            model, changes = self._decode_model(shard, payloads[shard].model), np.zeros(0)
-            if shard in self._frequent:
-                indices = self._frequent[shard][1].indices.astype(np.int64)
-                self._frequent_models[shard] = select_columns(model, indices)
+        def apply_model(shard: int) -> bool:
+            model, features = models[shard], self._shards[shard]
+            assert model is not None and model.drifts is not None
+            constants = create_constants(model.proximal, model.scales)
+            indices = model.weights.widen_values(), model.drifts.widen_values()
+            values = _ColumnValues(model.proximal.sigma, constants, model.scales.small, *indices)
             if last_updates and model.proximal.local_momentum:
-                binary, valued = decode_tables(last_updates[shard])
-                changes = np.zeros(own.column_count)
-                changes[binary.indices] = binary.limbs[0]
-                changes[valued.indices] += _combine_limbs(problem, valued.limbs)
-            unit = change_scale * problem.scales.dual_unit
-            return self._set_records(model, own.decode_columns(), changes, unit)
+                changes = _decode_last_changes(problem, last_updates[shard], features)
+                changes *= change_scale * problem.scales.dual_unit
+                values = values._replace(changes=changes)
+            return self._set_records(values, features.list_locations())
 
-        space, shards = self._space, range(problem.shard_count)
-        self._update_columns(problem, payloads)
-        self.pass_inputs = self._weights = self._record_payloads = None
-        self._is_spread: Flags = space.find_spread_features(thread_count)
+        space, models = self._space, self._select_current_models(problem, models)
         layout = space.numbering, space.slots, len(space.private_features)
-        self._records = self._records or create_records(*layout, problem.l1 > 0)
-        if not all(space.threads.map_items(apply_payload, shards)):
-            self._records = None
-            self._records = create_records(*layout, True)
-            space.threads.map_items(apply_payload, shards)
-        self.records.slot_sums.fill(0)
-        self.records.private_sums.fill(0)
-        self.records.private[0] = 0
-        self._record_payloads = tuple(payloads)
+        if self._pass_inputs != (pass_inputs := (problem, selection, change_scale)):
+            if self._records is None or self._has_l1 != (problem.l1 > 0):
+                self.release_records()
+                self._has_l1: bool = problem.l1 > 0
+                self._records = create_records(*layout, self._has_l1)
+            self._is_spread: Flags = space.find_spread_features(thread_count)
+            self.records.slot_sums.fill(0)
+            self.records.private_sums.fill(0)
+            self._pass_inputs, self._shard_inputs, self._record_keys = pass_inputs, {}, {}
+        inputs = {
+            shard: (model.key, last_updates[shard] if last_updates else None)
+            for shard, model in enumerate(models)
+            if model is not None
+        }
+        if shards := [key for key, item in inputs.items() if item != self._shard_inputs.get(key)]:
+            self._weights = None
+            if not all(space.threads.map_items(apply_model, shards)):
+                self.release_records()
+                self._records, self._pass_inputs = create_records(*layout, True), pass_inputs
+                space.threads.map_items(apply_model, inputs)
+            self.records.private[0] = 0
+            self._shard_inputs.update(inputs)
+            self._record_keys.update((shard, key) for shard, (key, _) in inputs.items())
 
-    def select_frequent_features(
-        self, problem: Problem, payloads: Sequence[ModelPayloads], content: bytes
-    ) -> bool:
-        """Return whether the last apply_payloads, if it is still valid, knew these features."""
-        self._update_columns(problem, payloads)
-        if content == self._frequent_features:
-            return len(self._frequent_models) == len(self._frequent)
-        features = decode_features(content)
-        shards, self._frequent, self._frequent_models = problem.layout.find_shards(features), {}, {}
-        for shard in np.unique(shards).tolist():
-            listed = np.flatnonzero(shards == shard)
-            indices, locations = self._space.locate_features(features[listed])
-            self._frequent[shard] = listed[indices], self._shards[shard].select_columns(locations)
-        self._frequent_features = content
-        return False
+    def shift_drifts(
+        self, problem: Problem, models: Sequence[SelectedModel], features: bytes, shifts: Floats
+    ) -> None:
+        """After apply_models, set the records of the frequent features from shifted drifts alone.
 
-    def shift_drifts(self, shifts: Floats) -> None:
-        """After apply_payloads, set the frequent columns' records from shifted drifts alone."""
-        self.pass_inputs = None
-        for shard, (listed, columns) in self._frequent.items():
-            model = shift_drifts(self._frequent_models[shard], columns.scales, shifts[listed])
-            columns = columns._replace(indices=np.arange(len(listed), dtype=np.uint32))
-            self._set_records(model, columns, np.zeros(0), 0.0)
+        shifts is in units of v.
+        """
+        self._pass_inputs = None
+        listed, constants = self._find_frequent_columns(problem, models, features)
+        weights = listed.take_values([model.weights for model in models])
+        drifts = listed.take_values([model.drifts for model in models if model.drifts])
+        _shift_drifts(constants[SHORT_CODE_COUNT:], shifts[listed.indices], drifts)
+        codes = np.full(len(weights), ESCAPE, np.int8)
+        values = _ColumnValues(models[0].proximal.sigma, constants, codes, weights, drifts)
+        self._set_records(values, listed.locations)
 
-    def encode_frequent_sums(self, problem: Problem) -> bytes:
-        """Return WorkerReport.frequent_sums for the changes since apply_payloads."""
-        (words, limb), slot_sums = self._merge_changes(), self.records.slot_sums
-        sums = np.zeros((2, len(decode_features(self._frequent_features))))
-        for listed, (_, scales, locations) in self._frequent.values():
-            values = words[locations.ranks, limb].astype(np.float64)
-            special, own_sums = locations.special_indices, self._square_sums
-            values[special] += _combine_limbs(problem, slot_sums[locations.slots].T)
-            square_sums = own_sums.shared[locations.ranks].clip(own_sums.min_weight).astype(float)
-            square_sums[special] = own_sums.get_special_sums(locations, self._is_spread).features
-            sums[0, listed] = values * problem.scales.dual_unit
-            sums[1, listed] = np.minimum(1.0, square_sums / scales[0])
+    def encode_frequent_sums(
+        self, problem: Problem, models: Sequence[SelectedModel], features: bytes
+    ) -> bytes:
+        """Return WorkerReport.frequent_sums for the changes since apply_models."""
+        (words, limb), own_sums = self._merge_changes(), self._square_sums
+        listed, constants = self._find_frequent_columns(problem, models, features)
+        ranks, special = listed.locations.ranks, listed.locations.special_indices
+        changes = words[ranks, limb].astype(np.float64)
+        changes[special] += _combine_limbs(
+            problem, self.records.slot_sums[listed.locations.slots].T
+        )
+        square_sums = own_sums.shared[ranks].clip(own_sums.min_weight).astype(float)
+        square_sums[special] = own_sums.get_special_sums(listed.locations, self._is_spread).features
+        sums, totals = np.zeros((2, len(features) // 4)), constants["square_sum"][SHORT_CODE_COUNT:]
+        sums[0, listed.indices] = changes * problem.scales.dual_unit
+        sums[1, listed.indices] = np.minimum(1.0, square_sums / totals)
         return encode_singles(sums)
 
-    def encode_updates(self) -> list[bytes]:
-        """Encode the changes of the records since apply_payloads."""
+    def encode_updates(self) -> list[ShardUpdate]:
+        """Encode the changes of the records since apply_models."""
         (words, limb), slot_sums = self._merge_changes(), self.records.slot_sums
 
-        def encode_update(shard: int) -> bytes:
-            indices, locations = self._shards[shard].decode_locations()
-            return encode_tables(
-                gather_table(words, limb, 1, locations.ranks, indices),
-                gather_table(slot_sums, 0, 2, locations.slots, indices[locations.special_indices]),
-            )
+        def encode_update(shard: ShardFeatures) -> ShardUpdate:
+            binary = _gather_limb(words, limb, shard.list_ranks())
+            valued = [
+                _gather_limb(slot_sums, i, shard.valued_slots) for i in range(DUAL_LIMB_COUNT)
+            ]
+            return ShardUpdate(encode_changes(binary, valued), shard.features)
 
-        return self._space.threads.map_items(encode_update, range(len(self._shards)))
+        return self._space.threads.map_items(encode_update, self._shards)
+
+    def _select_current_models(
+        self, problem: Problem, models: Sequence[SelectedModel | None]
+    ) -> list[SelectedModel | None]:
+        pairs = zip(self.list_feature_sets(problem), models, strict=True)
+        return [
+            item if item and item.features.digest == own.digest else None for own, item in pairs
+        ]
+
+    def _find_frequent_columns(
+        self, problem: Problem, models: Sequence[SelectedModel], features: bytes
+    ) -> tuple[ListedFeatures, Records]:
+        """From SHORT_CODE_COUNT on, the constants have a row for each feature of the space."""
+        inputs = features, [model.key[1] for model in models]
+        if self._frequent is None or self._frequent[0] != inputs:
+            arguments = self._space, problem.layout, self._shards, decode_features(features)
+            listed = ListedFeatures(*arguments)
+            self._frequent = inputs, listed, listed.take_values([item.scales for item in models])
+        _, listed, codes = self._frequent
+        scales = NarrowIntegers(np.full(len(codes), ESCAPE, np.int8), codes)
+        return listed, create_constants(models[0].proximal, scales)
 
     def _merge_changes(self) -> tuple[Integers, int]:
         """Move the private changes to the shared sums. Return those as rows, and their column."""
@@ -208,37 +239,23 @@ class LocalModel:
         _move_private_changes(records, space.private_ranks, space.private_slots, words[:, limb])
         return words, limb
 
-    def _update_columns(self, problem: Problem, payloads: Sequence[ModelPayloads]) -> None:
-        """A record without a column stays zero, so other columns need new records."""
-        space = self._space
-        space.update_numberings()
-        layout = space.generation, problem.l1 > 0, *problem.layout
-        if layout != self._layout or any(
-            item.columns is not self._shards[shard].payload for shard, item in enumerate(payloads)
-        ):
-            self.release_records()
-            self._layout, self._shards = None, {}
-            self._frequent_features, self._frequent, self._frequent_models = b"", {}, {}
-            shards = space.threads.map_items(
-                lambda shard: ShardFeatures(space, problem, shard, payloads[shard].columns),
-                range(problem.shard_count),
-            )
-            self._layout, self._shards = layout, dict(enumerate(shards))
-
-    def _decode_model(self, shard: int, payload: Buffer) -> ShardModel:
-        model, count = decode_model(payload), self._shards[shard].column_count
-        if not len(model.weight_indices) == len(model.drift_indices) == count:
-            raise ValueError(f"the model of shard {shard} is for other columns")
-        return model
-
-    def _set_records(
-        self, model: ShardModel, columns: OwnColumns, changes: Floats, unit: float
-    ) -> bool:
+    def _set_records(self, values: _ColumnValues, locations: Locations) -> bool:
         """Return whether the records hold every weight exactly."""
         sums = self._square_sums
-        special = sums.get_special_sums(columns.locations, self._is_spread)
+        special = sums.get_special_sums(locations, self._is_spread)
         own_sums = _OwnSums(sums.shared, sums.min_weight, special)
-        return _set_records(model, changes, unit, columns, own_sums, self.records)
+        return _set_records(values, locations, own_sums, self.records)
+
+
+def _decode_last_changes(problem: Problem, update: ShardUpdate, shard: ShardFeatures) -> Floats:
+    """Return the changes of v in the order of the shard's current set, in units of dual_unit."""
+    (binary, *valued), features = decode_changes(update.payload), update.features
+    assert features is not None
+    changes, is_current = binary.astype(np.float64), features.digest == shard.features.digest
+    if valued:
+        indices = shard.valued_indices if is_current else decode_indices(features.valued)
+        changes[indices] += _combine_limbs(problem, valued)
+    return changes if is_current else compare_sets(features, shard.features)[0].move_values(changes)
 
 
 def _combine_limbs(problem: Problem, limbs: Sequence[Integers] | Integers) -> Floats:
@@ -246,6 +263,16 @@ def _combine_limbs(problem: Problem, limbs: Sequence[Integers] | Integers) -> Fl
     value_scale, fraction_scale = problem.scales.sparse
     changes: Floats = (limbs[0] + limbs[1] / max(1.0, fraction_scale)) / value_scale
     return changes
+
+
+@compile_kernel()
+def _gather_limb(source: Integers, limb: int, ranks: Indices) -> Integers:
+    values = np.empty(len(ranks), np.int64)
+    for index in range(len(ranks)):
+        upcoming = ranks[np.uint64(min(index + 4 * _LOOKAHEAD, len(ranks) - 1))]
+        prefetch_element(source, source.shape[1] * np.int64(upcoming))
+        values[index] = source[ranks[index], np.uint64(limb)]
+    return values
 
 
 @compile_kernel(_nrt=False)
@@ -263,37 +290,40 @@ def _move_private_changes(
 
 
 @compile_kernel(_nrt=False)
+def _shift_drifts(constants: Records, shifts: Floats, indices: Integers) -> None:
+    for item, column in enumerate(constants):
+        indices[item] += convert_to_grid(shifts[item] / column.strength, column.drift_spacing)
+
+
+@compile_kernel(_nrt=False)
 def _set_records(
-    model: ShardModel,
-    changes: Floats,
-    dual_unit: float,
-    columns: OwnColumns,
-    sums: _OwnSums,
-    records: SparseRecords,
+    values: _ColumnValues, locations: Locations, sums: _OwnSums, records: SparseRecords
 ) -> bool:
-    """Return whether every weight is stored exactly. changes may be empty."""
-    proximal, is_exact, special = model.proximal, True, 0
-    (indices, scales, locations), wide, compact = columns, records.wide, records.compact
+    """Return whether every weight is stored exactly."""
+    is_exact, special, escape_count = True, 0, 0
+    wide, compact, changes = records.wide, records.compact, values.changes
     ranks, special_indices = locations.ranks, locations.special_indices
     address = get_array_address(wide) if len(wide) else get_array_address(compact)
     record_size = wide.itemsize if len(wide) else compact.itemsize
-    for item in range(len(indices)):
-        upcoming, index = np.uint64(min(item + _LOOKAHEAD, len(indices) - 1)), indices[item]
-        prefetch_address(address + record_size * ranks[upcoming], True)
-        prefetch_element(sums.shared, ranks[upcoming])
-        column = compute_column(proximal, scales[0, item], scales[1, item])
-        square_sum = max(sums.min_weight, sums.shared[ranks[item]])
+    for item in range(len(ranks)):
+        upcoming = ranks[np.uint64(min(item + _LOOKAHEAD, len(ranks) - 1))]
+        prefetch_address(address + record_size * upcoming, True)
+        prefetch_element(sums.shared, upcoming)
+        row, escape_count = find_constants(values.codes[item], escape_count)
+        column, square_sum = values.constants[row], max(sums.min_weight, sums.shared[ranks[item]])
         is_special = special < len(special_indices) and special_indices[special] == item
         if is_special:
             square_sum = np.float32(min(MAX_SINGLE, sums.special.features[special]))
-        sigma = proximal.sigma or min(_MAX_SIGMA, max(1.0, scales[0, item] / square_sum))
-        weight = model.weight_indices[index] * column.weight_spacing
-        change = changes[index] * dual_unit if len(changes) else 0.0
-        gain = min(MAX_SINGLE, sigma / column.strength)
-        threshold = min(MAX_SINGLE, column.l1 / column.strength) if column.l1 else 0.0
-        slope = model.drift_indices[index] * column.drift_spacing - column.momentum * gain * change
+        sigma = values.sigma or min(_MAX_SIGMA, max(1.0, column.square_sum / square_sum))
+        weight = values.weight_indices[item] * column.weight_spacing
+        change = changes[item] if len(changes) else 0.0
+        gain, threshold = (
+            min(MAX_SINGLE, sigma / column.strength),
+            min(MAX_SINGLE, column.threshold),
+        )
+        slope = values.drift_indices[item] * column.drift_spacing - column.momentum * gain * change
         # A weight of 0 starts at the point within its threshold that is nearest to the end.
-        offset = 0.0 if weight else min(threshold, max(-threshold, slope))
+        offset = min(threshold, max(-threshold, slope)) * (weight == 0)
         slope, gain = column.gain_factor * (slope - offset), column.gain_factor * gain
         if is_special:
             total, number = sums.special.features[special], locations.private_numbers[special]

@@ -1,109 +1,189 @@
 """Divides the features of a FeatureSpace among the shards."""
 
-from typing import Any, NamedTuple
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dualgap.model.shard_layout import ShardLayout
-from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Buffer, Indices, Integers, Singles
-from dualgap.solver.kernels.codecs import accumulate_values
-from dualgap.solver.kernels.limb_tables import encode_tables, gather_table
+from dualgap.runtime.intrinsics import count_ones, count_trailing_zeros
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.exchange.feature_sets import create_feature_set
+from dualgap.solver.exchange.narrow_integers import NarrowIntegers
+from dualgap.solver.kernels.arrays import Indices, Integers
+from dualgap.solver.kernels.limb_tables import encode_tables, find_ranks, gather_table
 from dualgap.solver.local.feature_space import FeatureSpace, Locations
-from dualgap.solver.local.numbering import Numbering, find_feature_ranks, map_ranges
+from dualgap.solver.local.numbering import Numbering
 from dualgap.solver.local.scans import Limbs
-from dualgap.solver.method.model_payloads import (
-    decode_columns,
-)
-from dualgap.solver.problem import Problem
 
-
-class OwnColumns(NamedTuple):
-    """Those of some columns that the space has: their indices among them, and their scales."""
-
-    indices: Indices
-    scales: Singles
-    locations: Locations
+# Returns the ascending positions of a numbering's features in a shard, and their ranks.
+ListShard = Callable[[int], tuple[Indices, Indices]]
 
 
 class ShardFeatures:
-    """A shard's columns in the space, as of payload, in about 7 bytes each."""
+    """The features of a space in one shard, in the order of their set.
 
-    def __init__(self, space: FeatureSpace, problem: Problem, shard: int, payload: Buffer) -> None:
-        positions, scales = decode_columns(payload)
-        self.payload, self.column_count = payload, len(positions)
-        indices, locations = space.locate_features(problem.layout.find_features(shard, positions))
-        square_sums, mean_squares = scales.take(indices, axis=1)
-        self._indices, self._ranks = _encode_gaps(indices), _encode_gaps(locations.ranks)
-        self._locations = locations._replace(ranks=indices[:0].copy())
-        self._square_sums, self._valued = square_sums.copy(), np.flatnonzero(mean_squares != 1)
-        self._mean_squares = mean_squares[self._valued]
+    A stripe is one run of ranks. valued_slots has those of the features with values other than 1.
+    """
 
-    def select_columns(self, locations: Locations) -> OwnColumns:
-        """locations are those of some of the shard's columns."""
-        indices, scales, own = self.decode_columns()
-        selected = own.ranks.searchsorted(locations.ranks)
-        return OwnColumns(indices[selected], scales.take(selected, axis=1), locations)
+    def __init__(self, space: FeatureSpace, layout: ShardLayout, shard: int, *lists: ListShard):
+        """lists are those of the numbering, of the slots and of the private features."""
+        (positions, ranks), (valued, self.valued_slots), (private, _) = (f(shard) for f in lists)
+        self.valued_indices = find_ranks(valued, positions) if len(valued) else valued
+        self.features = create_feature_set(positions, self.valued_indices)
+        self._runs = _find_runs(ranks)
+        special = np.sort(np.append(valued, private))
+        special = special[np.diff(special, prepend=-1) != 0]
+        found, locations = space.locate_features(layout.find_features(shard, special))
+        indices = positions.searchsorted(special[found[locations.special_indices]])
+        self._locations = locations._replace(ranks=ranks[:0].copy(), special_indices=indices)
 
-    def decode_locations(self) -> tuple[Indices, Locations]:
-        locations = self._locations._replace(ranks=_decode_gaps(self._ranks))
-        return _decode_gaps(self._indices), locations
+    def list_ranks(self) -> Indices:
+        return _expand_runs(*self._runs)
 
-    def decode_columns(self) -> OwnColumns:
-        indices, locations = self.decode_locations()
-        scales = np.empty((2, len(indices)), np.float32)
-        scales[0], scales[1] = self._square_sums, 1
-        scales[1, self._valued] = self._mean_squares
-        return OwnColumns(indices, scales, locations)
+    def list_locations(self) -> Locations:
+        return self._locations._replace(ranks=self.list_ranks())
 
-
-def _encode_gaps(values: Indices) -> NDArray[Any]:
-    """Return the differences of the ascending values, in the smallest type."""
-    gaps = np.diff(values, prepend=np.uint32(0))
-    return gaps.astype(np.min_scalar_type(gaps.max(initial=0)))
+    def find_indices(self, ranks: Indices) -> Indices:
+        """Return the indices in the set of some of the shard's ranks."""
+        first_ranks, offsets = self._runs
+        runs = first_ranks.searchsorted(ranks, "right") - 1
+        indices: Indices = offsets[runs] + (ranks - first_ranks[runs])
+        return indices
 
 
-def _decode_gaps(gaps: NDArray[Any]) -> Indices:
-    return accumulate_values(gaps.astype(np.uint32))
+class ListedFeatures:
+    """Those of a few ascending features that the space has. indices are among all of them."""
+
+    def __init__(
+        self,
+        space: FeatureSpace,
+        layout: ShardLayout,
+        shards: Sequence[ShardFeatures],
+        features: Indices,
+    ) -> None:
+        self.indices, self.locations = space.locate_features(features)
+        owners, self._members = layout.find_shards(features[self.indices]), {}
+        for shard in np.unique(owners).tolist():
+            members = np.flatnonzero(owners == shard)
+            self._members[shard] = (
+                members,
+                shards[shard].find_indices(self.locations.ranks[members]),
+            )
+
+    def take_values(self, arrays: Sequence[NarrowIntegers]) -> Integers:
+        """arrays has the values of each shard's set."""
+        values = np.empty(len(self.indices), np.int64)
+        for shard, (members, indices) in self._members.items():
+            values[members] = arrays[shard].take_values(indices)
+        return values
+
+
+def divide_features(space: FeatureSpace, layout: ShardLayout) -> list[ShardFeatures]:
+    lists = [divide_numbering(numbering, layout) for numbering in space.numberings]
+    lists.append(_divide_list(np.sort(space.private_features[1:]), layout))
+    return space.threads.map_items(
+        lambda shard: ShardFeatures(space, layout, shard, *lists), range(layout.shard_count)
+    )
 
 
 def encode_statistics(space: FeatureSpace, limbs: Limbs, layout: ShardLayout) -> list[bytes]:
     """Return an update for the StatisticsSum of each shard. limbs includes the private ones."""
 
-    def group_features(numbering: Numbering) -> list[tuple[Indices, Integers]]:
-        return map_ranges(
-            numbering, lambda _, features: _group_features(features, *layout), space.threads
-        )
-
     def encode_update(shard: int) -> bytes:
         tables = []
-        for numbering, sums, groups in zip(space.numberings, limbs, all_groups, strict=True):
-            features = np.concatenate(
-                [item[ends[shard] : ends[shard + 1]] for item, ends in groups]
-            )
-            ranks = find_feature_ranks(numbering, features)
-            positions = layout.find_positions(features)
+        for list_shard, sums in zip(lists, limbs, strict=True):
+            positions, ranks = list_shard(shard)
             tables.append(gather_table(sums, 0, sums.shape[1], ranks, positions))
         return encode_tables(*tables)
 
-    all_groups = list(map(group_features, space.numberings))
+    lists = [divide_numbering(numbering, layout) for numbering in space.numberings]
     return space.threads.map_items(encode_update, range(layout.shard_count))
 
 
+def divide_numbering(numbering: Numbering, layout: ShardLayout) -> ListShard:
+    if numbering.hash_shift:
+        return _divide_list(numbering.features, layout)
+    return partial(_list_stripes, numbering.words, *layout)
+
+
+def _divide_list(features: Indices, layout: ShardLayout) -> ListShard:
+    def list_shard(shard: int) -> tuple[Indices, Indices]:
+        own_ranks = ranks[offsets[shard] : offsets[shard + 1]]
+        return layout.find_positions(features.take(own_ranks)), own_ranks
+
+    ranks, offsets = _group_ranks(features, *layout)
+    return list_shard
+
+
 @compile_kernel()
-def _group_features(
-    features: Indices, shard_count: int, stripe_bits: int
-) -> tuple[Indices, Integers]:
-    """Return the features by shard, and each shard's offset."""
+def _group_ranks(features: Indices, shard_count: int, stripe_bits: int) -> tuple[Indices, Integers]:
+    """Return the indices of features by shard, and each shard's offset."""
     divisor, offsets = np.uint32(shard_count), np.zeros(shard_count + 2, np.int64)
     for feature in features:
         offsets[np.uint32(feature >> stripe_bits) % divisor + 2] += 1
     for shard in range(shard_count):
         offsets[shard + 2] += offsets[shard + 1]
-    grouped = np.empty_like(features)
-    for feature in features:
-        index = np.uint32(feature >> stripe_bits) % divisor + 1
-        grouped[offsets[index]] = feature
+    ranks = np.empty_like(features)
+    for rank in range(len(features)):
+        index = np.uint32(features[rank] >> stripe_bits) % divisor + 1
+        ranks[offsets[index]] = rank
         offsets[index] += 1
-    return grouped, offsets
+    return ranks, offsets
+
+
+@compile_inline_kernel
+def _count_smaller_features(words: Integers, feature: int) -> int:
+    word = words[np.uint64(min(feature >> 5, len(words) - 1))]
+    count: int = (word >> 32) + count_ones(word & (1 << (feature & 31)) - 1)
+    return count
+
+
+@compile_kernel()
+def _list_stripes(
+    words: Integers, shard_count: int, stripe_bits: int, shard: int
+) -> tuple[Indices, Indices]:
+    """The ListShard of a bitmap."""
+    length, count = 1 << stripe_bits, 0
+    starts = range(shard * length, 32 * (len(words) - 1), shard_count * length)
+    for start in starts:
+        count += _count_smaller_features(words, start + length)
+        count -= _count_smaller_features(words, start)
+    positions, ranks, end = np.empty(count, np.uint32), np.empty(count, np.uint32), 0
+    for stripe, start in enumerate(starts):
+        first, rank, index = end, _count_smaller_features(words, start), start >> 5
+        end += _count_smaller_features(words, start + length) - rank
+        bits = words[index] & 0xFFFFFFFF & -1 << (start & 31)
+        for item in range(first, end):
+            while not bits:
+                index += 1
+                bits = words[np.uint64(index)] & 0xFFFFFFFF
+            offset = 32 * index + count_trailing_zeros(bits) - start
+            positions[np.uint64(item)], bits = stripe * length + offset, bits & bits - 1
+        for item in range(first, end):
+            ranks[np.uint64(item)] = rank + item - first
+    return positions, ranks
+
+
+@compile_kernel()
+def _find_runs(ranks: Indices) -> tuple[Indices, Indices]:
+    """Return the first rank of each run of consecutive ones, and the offsets of the runs."""
+    offsets, count = np.zeros(len(ranks) + 1, np.uint32), min(1, len(ranks))
+    for index in range(1, len(ranks)):
+        if ranks[index] != ranks[index - 1] + 1:
+            offsets[count], count = index, count + 1
+    offsets[count] = len(ranks)
+    first_ranks = np.empty(count, np.uint32)
+    for run in range(count):
+        first_ranks[run] = ranks[offsets[run]]
+    return first_ranks, offsets[: count + 1].copy()
+
+
+@compile_kernel()
+def _expand_runs(first_ranks: Indices, offsets: Indices) -> Indices:
+    ranks = np.empty(offsets[-1], np.uint32)
+    for run, rank in enumerate(first_ranks):
+        start = np.int64(offsets[run])
+        for index in range(offsets[run + 1] - start):
+            ranks[np.uint64(start + index)] = rank + index
+    return ranks

@@ -9,6 +9,9 @@ import numpy as np
 
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.block import decode_changes, decode_matrix, decode_vector
+from dualgap.solver.exchange.feature_sets import FeatureSet
+from dualgap.solver.exchange.selections import SelectedModel
+from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings, stack_probes
@@ -23,7 +26,7 @@ from dualgap.solver.local.compact_duals import AnyDuals, expand_duals
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.integer_repair import choose_dual_changes
-from dualgap.solver.local.model import LocalModel, ModelPayloads
+from dualgap.solver.local.model import LocalModel
 from dualgap.solver.local.pass_runner import Clock, PassRows, PassRunner
 from dualgap.solver.local.shard_features import encode_statistics
 from dualgap.solver.local.square_sums import SquareSums
@@ -42,26 +45,39 @@ _METRIC_ROW_COUNT, _METRIC_BLOCK_COUNT = 2**21, 256
 
 
 class StepInput(NamedTuple):
-    """duals has the committed ones of all rows of selection."""
+    """duals has the committed ones of all rows of selection.
+
+    models has the base for each of the sets of list_feature_sets. Cold statistics need none.
+    """
 
     problem: Problem
     parameters: StepParameters
-    payloads: Sequence[ModelPayloads]
+    models: Sequence[SelectedModel]
     selection: Sequence[BlockSelection]
     duals: AnyDuals
+
+
+class FeatureSets(NamedTuple):
+    """A set for each shard. Temporary ones serve only one scan."""
+
+    sets: Sequence[FeatureSet]
+    is_temporary: bool
+
+    def match_models(self, models: Sequence[SelectedModel]) -> bool:
+        return [item.digest for item in self.sets] == [item.features.digest for item in models]
 
 
 @dataclass(frozen=True)
 class StepResult:
     """report.row_sums covers exactly the first completed_count blocks, unless that is 0.
 
-    duals has the new duals of the first blocks, or none. updates has a payload for each shard.
+    duals has the new duals of the first blocks, or none. updates has one for each shard.
     """
 
     report: WorkerReport
     completed_count: int
     duals: Integers | None = None
-    updates: Sequence[bytes] = ()
+    updates: Sequence[ShardUpdate] = ()
 
 
 class WorkerSolver:
@@ -105,13 +121,18 @@ class WorkerSolver:
             self._create_space(dense_features, self.blocks)
         self._space.update_numberings()
 
+    def list_feature_sets(self, problem: Problem, step: StepInput | None = None) -> FeatureSets:
+        """Return the sets of step, or else those of a pass. Added blocks change them."""
+        solver = self._choose_scan_solver(step) if step else self
+        solver.number_features(problem.dense_features)
+        return FeatureSets(solver._model.list_feature_sets(problem), solver is not self)
+
     def prepare_scan(self, step: StepInput) -> None:
         """Do the work of the next two methods that their clock does not limit."""
-        self._scan_solver = None
         solver = self._choose_scan_solver(step)
         solver.number_features(step.problem.dense_features)
-        if step.payloads:
-            solver._model.get_weights(step.problem, step.payloads)
+        if step.models:
+            solver._model.get_weights(step.problem, step.models)
 
     def compute_statistics(
         self, step: StepInput, clock: Clock, encodes_partial_sums: bool = True
@@ -140,7 +161,7 @@ class WorkerSolver:
         if count < len(step.selection) and not encodes_partial_sums:
             return StepResult(report, count)
         add_private_limbs(self._space, statistics.private_limbs, limbs)
-        updates = encode_statistics(self._space, limbs, problem.layout)
+        updates = list(map(ShardUpdate, encode_statistics(self._space, limbs, problem.layout)))
         return StepResult(report, count, duals[: first_rows[count]], updates)
 
     def evaluate_blocks(self, step: StepInput, clock: Clock) -> StepResult:
@@ -161,28 +182,24 @@ class WorkerSolver:
         """
         updates, scale = last.updates if last else None, step.parameters.change_scale
         features, shifts = step.parameters.frequent_features, step.parameters.drift_shifts
-        self.select_blocks(step.problem, step.selection)
-        knew_features = self._model.select_frequent_features(step.problem, step.payloads, features)
-        if shifts and not knew_features:
-            self._model.pass_inputs = None
-        self.apply_model(step.problem, step.payloads, step.selection, updates, scale)
+        self.apply_models(step.problem, step.models, step.selection, updates, scale)
         if shifts:
-            self._model.shift_drifts(decode_singles(shifts))
+            self._model.shift_drifts(step.problem, step.models, features, decode_singles(shifts))
 
     def select_blocks(self, problem: Problem, selection: Sequence[BlockSelection]) -> None:
         """Do the work of prepare_step that needs no model."""
         self.number_features(problem.dense_features)
         self._square_sums.select_blocks(selection, problem.class_labels or (0.0, 1.0))
 
-    def apply_model(
+    def apply_models(
         self,
         problem: Problem,
-        payloads: Sequence[ModelPayloads],
+        models: Sequence[SelectedModel | None],
         selection: Sequence[BlockSelection],
-        last_updates: Sequence[bytes] | None,
+        last_updates: Sequence[ShardUpdate] | None,
         change_scale: float = 1.0,
     ) -> None:
-        """Do the work of prepare_step, unless it has been done with these arguments."""
+        """Do the work of prepare_step for the shards whose model is for their current set."""
         self.select_blocks(problem, selection)
         count = self._count_threads(sum(self.blocks[item.key].row_count for item in selection))
         if not self._can_copy_rows():
@@ -192,11 +209,8 @@ class WorkerSolver:
             self._space.find_spread_features(count)
             self._space.copy_blocks()
             self._uncopied_pass_count = -1
-        inputs = self._space.generation, problem, payloads, selection, last_updates, change_scale
-        if self._model.pass_inputs != inputs:
-            self._model.apply_payloads(problem, payloads, last_updates, change_scale, count)
-            self._space.create_table(selection, count)
-            self._model.pass_inputs = inputs
+        self._model.apply_models(problem, models, last_updates, change_scale, count, selection)
+        self._space.create_table(selection, count)
 
     def solve_step(
         self, step: StepInput, last: StepResult | None, seed: int, clock: Clock
@@ -220,7 +234,7 @@ class WorkerSolver:
             parameters.repair,
             stack_probes(parameters.probes),
         )
-        self._model.pass_inputs = None
+        self._model.start_pass()
         model = self._create_dense_model(step, last), self._model.records
         runner = PassRunner(self.threads, thread_count, settings, rows, duals, *model, generator)
         row_count = runner.visit_rows(clock)
@@ -247,7 +261,7 @@ class WorkerSolver:
             factor,
             runner.progress,
             step.selection[0].key if settings.is_repair else None,
-            self._model.encode_frequent_sums(problem),
+            self._model.encode_frequent_sums(problem, step.models, parameters.frequent_features),
             probe_sums=tuple(probe_sums.tolist()),
         )
         return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
@@ -258,12 +272,15 @@ class WorkerSolver:
 
     def _choose_scan_solver(self, step: StepInput) -> "WorkerSolver":
         """Statistics have sums for all features of a space, so a few blocks get their own."""
+        if not step.parameters.is_statistics:
+            return self
         blocks = {item.key: self.blocks[item.key] for item in step.selection}
         counts = [sum(block.row_count for block in part.values()) for part in (blocks, self.blocks)]
-        if not step.parameters.is_statistics or counts[0] >= _MAX_SMALL_SCAN_FRACTION * counts[1]:
+        if counts[0] >= _MAX_SMALL_SCAN_FRACTION * counts[1]:
             return self
-        self._scan_solver = self._scan_solver or WorkerSolver(self.threads)
-        self._scan_solver.add_blocks(blocks)
+        if self._scan_solver is None or self._scan_solver.blocks.keys() != blocks.keys():
+            self._scan_solver = WorkerSolver(self.threads)
+            self._scan_solver.add_blocks(blocks)
         return self._scan_solver
 
     def _compute_dense_factor(self, step: StepInput, duals: Integers, progress: float) -> Floats:
@@ -305,7 +322,7 @@ class WorkerSolver:
         self.number_features(step.problem.dense_features)
         weights = NO_WEIGHTS
         if has_sparse_weights:
-            weights = self._model.get_weights(step.problem, step.payloads)
+            weights = self._model.get_weights(step.problem, step.models)
         settings, dense = create_row_settings(step.problem), step.parameters.dense.weights
         return BlockScanner(self._space, step.selection, settings, decode_vector(dense), weights)
 

@@ -12,7 +12,7 @@ import numpy as np
 from dualgap.model.shard_layout import ShardLayout
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Indices, Integers, Singles
-from dualgap.solver.method.columns import compute_column, convert_to_grid
+from dualgap.solver.method.columns import compute_column
 from dualgap.solver.method.model_payloads import ShardColumns, ShardModel
 from dualgap.solver.parameters import FrequentColumns, SlopeTerms
 
@@ -95,13 +95,3 @@ def compute_slope_terms(model: ShardModel, scales: Singles) -> Floats:
         terms[1, index] = column.momentum
         terms[2, index] = 0.0 if model.weight_indices[index] else column.l1
     return terms
-
-
-@compile_kernel()
-def shift_drifts(model: ShardModel, scales: Singles, shifts: Floats) -> ShardModel:
-    """shifts is in units of v."""
-    indices = model.drift_indices.copy()
-    for index in range(len(indices)):
-        column = compute_column(model.proximal, scales[0, index], scales[1, index])
-        indices[index] += convert_to_grid(shifts[index] / column.strength, column.drift_spacing)
-    return ShardModel(model.proximal, model.weight_indices, indices)

@@ -1,4 +1,4 @@
-"""A shard's model as all workers receive it. Each payload is complete, and the same for everyone.
+"""A shard's columns and model, and their stored form.
 
 The columns change once per job, and the model in every round. A weight is a multiple of its
 weight_spacing, and a drift of its drift_spacing. The drift leads from the weight's point, which is

@@ -122,6 +122,9 @@ class ShardState:
         anchor = [memoryview(encode_planes(row)) for row in self.anchor]
         return msgspec.msgpack.encode(_StoredDuals(FORMAT_VERSION, limbs, anchor, self.summary))
 
+    def get_model(self) -> ShardModel:
+        return decode_model(self.parts[MODEL_PART])
+
     def create_update_sum(self) -> UpdateSum:
         binary, valued = self.sums.binary, self.sums.valued
         if self.summary is not None:

@@ -1,22 +1,21 @@
 """The exact sum of the workers' updates for one shard.
 
-An update is two limb tables, binary and valued. Those of the statistics are indexed by position,
-and all others by the rank among the shard's nonempty columns.
+An update of the statistics is two limb tables, binary and valued, which are indexed by position.
 """
 
-from dualgap.solver.kernels.arrays import Buffer
+from functools import cached_property
+
+from dualgap.runtime.kernels import compile_kernel
+from dualgap.solver.exchange.set_cache import create_numbering
+from dualgap.solver.exchange.updates import decode_changes
+from dualgap.solver.kernels.arrays import Buffer, Indices, Integers
 from dualgap.solver.kernels.fixed_point import (
     BINARY_LIMB_COUNT,
     DUAL_LIMB_COUNT,
     VALUED_LIMB_COUNT,
 )
-from dualgap.solver.kernels.limb_tables import (
-    LimbTable,
-    TableSum,
-    add_limb,
-    decode_tables,
-    find_ranks,
-)
+from dualgap.solver.kernels.limb_tables import LimbTable, TableSum, decode_tables
+from dualgap.solver.local.numbering import Numbering, find_feature_ranks
 
 
 class StatisticsSum:
@@ -36,12 +35,29 @@ class DualSum:
         self.valued = [limb.copy() for limb in valued.limbs[:DUAL_LIMB_COUNT]]
         self._valued_indices = valued.indices
 
-    def add_update(self, payload: Buffer, sign: int) -> None:
-        binary, valued = decode_tables(payload)
-        add_limb(self.binary, binary.indices, binary.limbs[0], sign)
-        ranks = find_ranks(valued.indices, self._valued_indices)
-        for sums, limb in zip(self.valued, valued.limbs, strict=True):
-            add_limb(sums, ranks, limb, sign)
+    def add_changes(self, payload: Buffer, ranks: Indices, valued: Indices, sign: int) -> None:
+        """ranks has the column of each position of the update's set, and valued indexes it."""
+        binary, *limbs = decode_changes(payload)
+        _add_changes(self.binary, ranks, binary, sign)
+        if len(valued):
+            valued_ranks = find_feature_ranks(self._valued_columns, ranks.take(valued))
+            for sums, limb in zip(self.valued, limbs, strict=True):
+                _add_changes(sums, valued_ranks, limb, sign)
+
+    @cached_property
+    def _valued_columns(self) -> Numbering:
+        return create_numbering(self._valued_indices)
+
+
+@compile_kernel()
+def _add_changes(sums: Integers, ranks: Indices, changes: Integers, sign: int) -> None:
+    if len(changes) != len(ranks):
+        raise ValueError("an update and its feature set differ in length")
+    for index in range(len(ranks)):
+        if ranks[index] < len(sums):
+            sums[ranks[index]] += sign * changes[index]
+        elif changes[index]:
+            raise ValueError("an update changes a feature that has no column")
 
 
 UpdateSum = StatisticsSum | DualSum

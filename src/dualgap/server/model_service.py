@@ -1,0 +1,60 @@
+"""What a server's shards share to serve workers: feature sets, manifests and threads."""
+
+import asyncio
+from functools import partial
+
+import msgspec
+
+from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
+from dualgap.node.context import NodeContext
+from dualgap.runtime.concurrency import run_blocking, run_blocking_if
+from dualgap.runtime.tasks import TaskCache
+from dualgap.solver.exchange.feature_sets import MAX_INLINE_FEATURE_COUNT, Announcement
+from dualgap.solver.exchange.model_source import ModelSource
+from dualgap.solver.exchange.selections import ModelQuery, ModelSelection
+from dualgap.solver.exchange.set_cache import AnnouncedSet, FeatureSetCache
+from dualgap.solver.kernels.codecs import count_integers
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import Digest
+from dualgap.training.manifest import ShardParts
+from dualgap.training.memory import compute_set_capacity
+from dualgap.training.messages import ShardName, ShardReference
+
+_CACHED_MANIFEST_COUNT = 8
+
+
+class _ManifestShards(msgspec.Struct, frozen=True):
+    round: int
+    shards: tuple[ShardParts, ...]
+
+
+class ModelService:
+    def __init__(self, context: NodeContext, blobs: BlobClient) -> None:
+        self._blobs = blobs
+        self._manifests = TaskCache[Digest, _ManifestShards](_CACHED_MANIFEST_COUNT)
+        self.sets = FeatureSetCache(compute_set_capacity(context.memory_byte_count, 0))
+        # A step wakes the pulls of all workers. Storing its state must not queue behind them.
+        self._threads = asyncio.Semaphore(context.thread_count + 1)
+
+    async def read_reference(self, name: ShardName) -> ShardReference:
+        read = partial(self._blobs.get_record, name.base, _ManifestShards, RECORD_TIMEOUT)
+        manifest, index = await self._manifests.get_result(name.base, read), name.shard_index
+        return ShardReference.create(name.plan, index, manifest.shards[index], manifest.round)
+
+    async def get_set(self, announcement: Announcement) -> AnnouncedSet:
+        """Raises UnknownFeatureSetError if announcement needs a set that is not cached."""
+        if (features := self.sets.find_set(announcement)) is None:
+            parent = self.sets.get_parent(announcement)
+            count = count_integers(announcement.added) + (parent.feature_count if parent else 0)
+            is_large = count > MAX_INLINE_FEATURE_COUNT
+            features = await run_blocking_if(is_large, AnnouncedSet, announcement, parent)
+            self.sets.add_set(announcement, features)
+        return features
+
+    async def select_model(
+        self, source: ModelSource, query: ModelQuery, features: AnnouncedSet
+    ) -> ModelSelection:
+        if features.feature_count <= MAX_INLINE_FEATURE_COUNT:
+            return source.select_model(query, features)
+        async with self._threads:
+            return await run_blocking(source.select_model, query, features)

@@ -1,0 +1,112 @@
+"""S_j and M_j of a column as one integer, and the table of the constants that follow from it.
+
+The code 0 means that a position has no column. A code is one byte if M_j is 1, and S_j has three
+mantissa bits and is between 2^-12 and 2^19. Only the other codes need a row of their own.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.exchange.narrow_integers import ESCAPE, NarrowIntegers, SignedBytes
+from dualgap.solver.kernels.arrays import Floats, Integers, Records, Singles
+from dualgap.solver.method.columns import compute_column, convert_to_grid
+from dualgap.solver.parameters import ProximalParameters
+
+# The fields of Column, with S_j, and with l1 / strength as the threshold.
+_FIELDS = "square_sum strength threshold momentum gain_factor weight_spacing drift_spacing"
+CONSTANTS_TYPE = np.dtype([(name, "f8") for name in _FIELDS.split()], align=True)
+# From its lowest bit on, a code has the 11 high bits of S_j, the exponent of M_j, the other 20 bits
+# of S_j, and the mantissa of M_j. The bias is the high bits of 12, the middle of the short codes.
+_ONE_EXPONENT, _BIAS = 127, 0x414
+SHORT_CODE_COUNT = 256
+_SHORT_CODES = np.arange(SHORT_CODE_COUNT) + ESCAPE
+
+
+@compile_inline_kernel
+def _skip_zero(value: Any) -> Any:
+    return value + (value >= 0)
+
+
+@compile_inline_kernel
+def _restore_zero(value: Any) -> Any:
+    return value - (value > 0)
+
+
+@compile_kernel()
+def encode_scales(scales: Singles) -> Integers:
+    """scales has the rows S_j and M_j."""
+    codes = np.empty(scales.shape[1], np.int64)
+    for index in range(len(codes)):
+        square = np.int64(np.float32(scales[0, index]).view(np.uint32))
+        mean = np.int64(np.float32(scales[1, index]).view(np.uint32))
+        bits = square >> 20 | (mean >> 23 ^ _ONE_EXPONENT) << 11
+        bits |= (square & 0xFFFFF) << 19 | (mean & 0x7FFFFF) << 39
+        codes[index] = _skip_zero(bits - _BIAS)
+    return codes
+
+
+@compile_kernel()
+def subtract_codes(codes: Integers, known: Integers) -> Integers:
+    """Return differences other than 0, which add_code_changes turns into the code 0."""
+    changes = np.empty_like(codes)
+    for index in range(len(codes)):
+        changes[index] = _skip_zero(codes[index] - known[index])
+    return changes
+
+
+@compile_kernel()
+def add_code_changes(codes: Integers, changes: Integers) -> None:
+    for index in range(len(codes)):
+        codes[index] = (codes[index] + _restore_zero(changes[index])) * (changes[index] != 0)
+
+
+def create_constants(proximal: ProximalParameters, codes: NarrowIntegers) -> Records:
+    """Return a row for each byte from ESCAPE on, and then one for each element of codes.large."""
+    table = np.empty(SHORT_CODE_COUNT + len(codes.large), CONSTANTS_TYPE)
+    _fill_constants(proximal, np.append(_SHORT_CODES, codes.large), table)
+    return table
+
+
+@compile_inline_kernel
+def find_constants(code: Any, escape_count: int) -> tuple[Any, int]:
+    """Return the row for the byte that follows escape_count escapes, and the next such count."""
+    row = SHORT_CODE_COUNT + escape_count if code == ESCAPE else code - ESCAPE
+    return np.uint64(row), escape_count + (code == ESCAPE)
+
+
+@compile_kernel(_nrt=False)
+def _fill_constants(proximal: ProximalParameters, codes: Integers, table: Records) -> None:
+    for index in range(len(codes)):
+        bits, row = _restore_zero(codes[index]) + _BIAS, table[index]
+        square = np.uint32((bits & 0x7FF) << 20 | bits >> 19 & 0xFFFFF).view(np.float32)
+        mean = np.uint32((bits >> 11 & 0xFF ^ _ONE_EXPONENT) << 23 | bits >> 39).view(np.float32)
+        row.square_sum, column = square, compute_column(proximal, float(square), float(mean))
+        row.strength, row.momentum = column.strength, column.momentum
+        row.threshold = column.l1 / column.strength if column.l1 else 0.0
+        row.gain_factor, row.weight_spacing = column.gain_factor, column.weight_spacing
+        row.drift_spacing = column.drift_spacing
+        if codes[index] == 0:  # These give a record of zeros.
+            row.strength, row.threshold, row.weight_spacing = np.inf, 0.0, 0.0
+
+
+@compile_kernel()
+def compute_grid_weights(table: Records, codes: SignedBytes, indices: Integers) -> Floats:
+    weights, escape_count = np.empty(len(codes)), 0
+    for index in range(len(codes)):
+        row, escape_count = find_constants(codes[index], escape_count)
+        weights[index] = indices[index] * table[row].weight_spacing
+    return weights
+
+
+@compile_kernel()
+def find_grid_indices(table: Records, codes: SignedBytes, weights: Floats) -> Integers:
+    """Return the index of the nearest grid point, which is 0 without a column."""
+    spacings, indices, escape_count = np.empty(len(codes)), np.empty(len(codes), np.int64), 0
+    for index in range(len(codes)):
+        row, escape_count = find_constants(codes[index], escape_count)
+        spacings[index] = table[row].weight_spacing
+    for index in range(len(codes)):
+        indices[index] = convert_to_grid(weights[index], spacings[index]) * (codes[index] != 0)
+    return indices

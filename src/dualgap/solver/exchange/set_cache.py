@@ -1,0 +1,89 @@
+"""The feature sets that workers have announced to a server. They belong to no job."""
+
+import numpy as np
+
+from dualgap.errors import UnknownFeatureSetError
+from dualgap.solver.exchange.feature_sets import Announcement, compute_set_digest, decode_positions
+from dualgap.solver.kernels.arrays import Indices
+from dualgap.solver.kernels.codecs import accumulate_values, decode_indices
+from dualgap.solver.kernels.threads import ONE_THREAD
+from dualgap.solver.local.numbering import (
+    EMPTY_NUMBERING,
+    Numbering,
+    NumberingBuilder,
+    find_feature_ranks,
+)
+from dualgap.storage.digests import Digest, compute_digest
+
+_OBJECT_BYTE_COUNT = 1024
+
+
+def create_numbering(features: Indices) -> Numbering:
+    builder = NumberingBuilder(EMPTY_NUMBERING, int(features.max(initial=0)) + 1, ONE_THREAD)
+    builder.add_features(features)
+    return builder.create_numbering()
+
+
+class ColumnIndex:
+    """Finds positions among a shard's columns, in a time that does not depend on their number."""
+
+    def __init__(self, positions: Indices) -> None:
+        self.digest, self.numbering = compute_digest(positions.data), create_numbering(positions)
+
+
+class AnnouncedSet:
+    """parent is the set that announcement.parent names. Any thread may call the methods."""
+
+    def __init__(self, announcement: Announcement, parent: "AnnouncedSet | None" = None) -> None:
+        positions = decode_positions(announcement, parent._list_positions() if parent else None)
+        self.valued_indices = decode_indices(announcement.valued)
+        if compute_set_digest(positions, self.valued_indices) != announcement.digest:
+            raise ValueError(f"the announced positions do not have digest {announcement.digest}")
+        gaps = np.diff(positions, prepend=np.uint32(0))
+        self._gaps = gaps.astype(np.min_scalar_type(gaps.max(initial=0)))
+        self._ranks: tuple[Digest, Indices] | None = None
+        self.feature_count = len(positions)
+        self.byte_count = self._gaps.nbytes + positions.nbytes + self.valued_indices.nbytes
+
+    def find_ranks(self, columns: ColumnIndex) -> Indices:
+        """A position without a column has the rank columns.numbering.feature_count."""
+        if (cached := self._ranks) is None or cached[0] != columns.digest:
+            ranks = find_feature_ranks(columns.numbering, self._list_positions())
+            self._ranks = cached = columns.digest, ranks
+        return cached[1]
+
+    def _list_positions(self) -> Indices:
+        return accumulate_values(self._gaps.astype(np.uint32))
+
+
+class FeatureSetCache:
+    """Evicts the least recently used sets beyond capacity bytes. Only one thread may use it."""
+
+    def __init__(self, capacity: float) -> None:
+        self.capacity, self.byte_count = capacity, 0
+        self._sets: dict[Digest, AnnouncedSet] = {}
+
+    def find_set(self, announcement: Announcement) -> AnnouncedSet | None:
+        """Return None if announcement defines a set that is not cached."""
+        if found := self._sets.pop(announcement.digest, None):
+            self._sets[announcement.digest] = found
+        elif not announcement.added:
+            raise UnknownFeatureSetError(f"feature set {announcement.digest} is not cached")
+        return found
+
+    def get_parent(self, announcement: Announcement) -> AnnouncedSet | None:
+        return self.find_set(Announcement(announcement.parent)) if announcement.parent else None
+
+    def add_set(self, announcement: Announcement, features: AnnouncedSet) -> None:
+        """A set replaces its parent."""
+        if not announcement.is_temporary:
+            self._remove_set(announcement.parent)
+            self._remove_set(announcement.digest)
+            self._sets[announcement.digest] = features
+            self.byte_count += features.byte_count + _OBJECT_BYTE_COUNT
+            while self.byte_count > self.capacity:
+                self._remove_set(next(iter(self._sets)))
+
+    def _remove_set(self, digest: Digest | None) -> None:
+        if features := self._sets.pop(digest or "", None):
+            self.byte_count -= features.byte_count + _OBJECT_BYTE_COUNT

@@ -1,0 +1,86 @@
+"""A missed round, a moved shard or an evicted feature set costs only bytes."""
+
+from collections import Counter
+
+import pytest
+
+from dualgap.server.model_service import ModelService
+from dualgap.server.shard_host import ShardHost
+from dualgap.solver.exchange.model_source import ModelSource
+from dualgap.worker import shard_exchange
+from tests.coordinator.jobs.test_stragglers import Experiment
+from tests.simulation import test_extensions
+from tests.simulation.violations import Violation
+
+
+def test_seeds_reach_every_kind_of_pull(monkeypatch):
+    counts, select_model = Counter(), ModelSource.select_model
+
+    def record_selection(source, query, features):
+        reply = select_model(source, query, features)
+        counts["temporary"] += query.features.is_temporary
+        counts["missed_round"] += bool(query.known and reply.values and not reply.changes)
+        counts["announced_again"] += bool(
+            query.known and query.features.added and not query.features.parent
+        )
+        if reply.changes:
+            counts["changed_scales"] += bool(reply.changes.scales)
+            counts["changed_set" if reply.changes.weights else "added"] += bool(reply.values)
+        return reply
+
+    monkeypatch.setattr(ModelSource, "select_model", record_selection)
+    for seed in test_extensions.SEEDS:
+        test_extensions.test_promises_hold("feature_sets", seed)
+        if len(+counts) == 6:
+            return
+    pytest.fail(f"the seeds reached only {counts}")
+
+
+def test_job_has_the_same_weights_if_servers_cache_no_set(monkeypatch):
+    def train_weights():
+        experiment = Experiment(monkeypatch, partition="sparse")
+        experiment.simulation.run_scenario(lambda: experiment.run_job("job"))
+        version = experiment.states[-1].root.models["job"].versions[-1]
+        return experiment.simulation.history.rounds.models[version.manifest].weights.tolist()
+
+    expected = train_weights()
+    monkeypatch.setattr("dualgap.server.job_shards.compute_set_capacity", lambda *_: 0)
+    assert train_weights() == expected
+
+
+def test_servers_read_only_the_first_manifest_of_an_undisturbed_job(monkeypatch):
+    experiment, bases = Experiment(monkeypatch), set()
+    read_reference = ModelService.read_reference
+
+    def record_read(service, name):
+        bases.add(name.base)
+        return read_reference(service, name)
+
+    monkeypatch.setattr(ModelService, "read_reference", record_read)
+    experiment.simulation.run_scenario(lambda: experiment.run_job("job"))
+    assert len(bases) == 1
+
+
+def test_use_of_a_model_other_than_the_base_is_caught(monkeypatch):
+    def find_any_model(exchange, request):
+        return find_base(exchange, request) or list(filter(None, exchange._models))
+
+    find_base = shard_exchange.ShardExchange._find_base
+    monkeypatch.setattr(shard_exchange.ShardExchange, "_find_base", find_any_model)
+    with pytest.raises(Violation):
+        for seed in test_extensions.SEEDS:
+            test_extensions.test_promises_hold("feature_sets", seed)
+
+
+def test_server_that_takes_another_state_for_the_base_sums_nothing(monkeypatch):
+    """The job stalls, and commits no model that differs from its duals."""
+
+    async def find_first_model(host, name):
+        reference = await find_reference(host, name)
+        return reference if reference.is_initial else references.setdefault(host, reference)
+
+    references, find_reference = {}, ShardHost._find_reference
+    monkeypatch.setattr(ShardHost, "_find_reference", find_first_model)
+    experiment = Experiment(monkeypatch)
+    with pytest.raises(Violation, match="progress"):
+        experiment.simulation.run_scenario(lambda: experiment.run_job("job"))
