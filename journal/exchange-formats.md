@@ -136,7 +136,7 @@ and keeps the weights and the duals. That path exists, and still certifies in on
 **The stored duals do not change**: chains of blobs with chunks of whole blocks, in file order. A converted block keeps its key and its row order,
 so old duals need no conversion. A new owner reads only the chunks of its blocks.
 
-`Plan` gains `label_column: str | None = None` and `conditions: tuple[tuple[str, tuple[str, ...]], ...] = ()`, sorted by column and by value. With both
+Selections were built without these fields: see [selections.md](selections.md). As first decided, `Plan` gains `label_column: str | None = None` and `conditions: tuple[tuple[str, tuple[str, ...]], ...] = ()`, sorted by column and by value. With both
 defaults, a block's **dual key** is its block key. Otherwise it is the `xxh3_64` of `f"{block_key}/{digest}"`, where `digest` is that of
 `msgspec.json.encode([label_column, conditions])`. A block then has duals only for its selected rows, whose count `DualChunk.row_counts` states.
 Rows are cached by block key, and duals by dual key and state. A warm start with another label or selection finds no equal key, and inherits only the weights.

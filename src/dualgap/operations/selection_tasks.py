@@ -4,6 +4,7 @@ The workers that cache the blocks filter them, so unselected rows do not cross t
 with many selected rows is only referenced. The few rows of the others are stored in new blocks.
 """
 
+import asyncio
 import dataclasses
 import logging
 from collections import defaultdict
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 
 from dualgap.errors import UnavailableError
 from dualgap.ingest.importer import join_summaries, retry_put
+from dualgap.membership.heartbeats import GetIdentity
 from dualgap.operations.block_groups import READ_TIMEOUT, read_stored_blocks, split_blocks
 from dualgap.protocol.records import BlockList, BlockReference
 from dualgap.rows.blocks import split_into_blocks
@@ -28,13 +30,14 @@ from dualgap.rows.row_filter import RowFilter, filter_blocks, select_label
 from dualgap.rows.sparse_rows import Rows, concatenate_rows, select_rows, take_rows
 from dualgap.rows.summary import RowSummary, summarize_intervals, summarize_rows
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
+from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.holders import NO_HOLDER
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest, compute_digest
 from dualgap.storage.stored_blocks import BlockReader, StoredBlock, verify_afterwards
 from dualgap.training.manifest import Block, compute_block_key
-from dualgap.transport.calls import Request
+from dualgap.transport.calls import Network, Request
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +47,10 @@ MAX_READ_AMPLIFICATION = 8
 BATCH_BYTE_COUNT = 2**26
 RUN_BYTE_COUNT = 2**22
 MIN_COPIED_BLOCK_ROW_COUNT = 256
-FILTER_TIMEOUT = 5.0
+FILTER_TIMEOUT = 60.0
+PROBE_INTERVAL, PROBE_TIMEOUT = 1.0, 3.0
+# More calls would only wait at the holders.
+CALLS_PER_THREAD, MIN_CALL_COUNT = 2, 8
 
 
 class RowTotals(msgspec.Struct, frozen=True):
@@ -109,7 +115,11 @@ class SelectionTasks:
         self, blobs: BlobClient, cache: BlockCache, address: str, thread_count: int
     ) -> None:
         self._blobs, self._cache, self._reader = blobs, cache, BlockReader(blobs)
-        self._address, self._thread_count = address, thread_count
+        self._address, self._call_count = (
+            address,
+            max(MIN_CALL_COUNT, CALLS_PER_THREAD * thread_count),
+        )
+        self._call_slots = asyncio.Semaphore(self._call_count)
 
     async def filter_blocks(self, request: FilterBlocks) -> FilteredBlocks:
         stored = await read_stored_blocks(self._cache, request.blocks)
@@ -119,7 +129,7 @@ class SelectionTasks:
     async def select_partitions(self, request: SelectPartitions) -> list[SelectedRows]:
         failed_addresses = {self._address}  # This worker needs no call either.
         select_partition = partial(self._select_partition, request, failed_addresses)
-        return await map_concurrently(select_partition, request.partitions, self._thread_count + 1)
+        return await map_concurrently(select_partition, request.partitions, self._call_count)
 
     async def _select_partition(
         self, request: SelectPartitions, failed_addresses: set[str], source: PartitionFilter
@@ -134,13 +144,15 @@ class SelectionTasks:
 
         async def filter_group(holder: int, group: list[Block]) -> FilteredBlocks:
             call = FilterBlocks(tuple(group), source.row_filter)
-            if holder != NO_HOLDER and request.addresses[holder] not in failed_addresses:
-                try:
-                    return await blobs.network.call(request.addresses[holder], call, FILTER_TIMEOUT)
-                except UnavailableError as error:
-                    logger.warning("remote_filter_failed error=%r", str(error))
-                    failed_addresses.add(request.addresses[holder])
-            return await self.filter_blocks(call)
+            address = self._address if holder == NO_HOLDER else request.addresses[holder]
+            async with self._call_slots:
+                if address not in failed_addresses:
+                    try:
+                        return await _call_holder(blobs.network, address, call)
+                    except UnavailableError as error:
+                        logger.warning("remote_filter_failed error=%r", str(error))
+                        failed_addresses.add(address)
+                return await self.filter_blocks(call)
 
         async def select_batch(batch: list[Block]) -> _SelectedBatch:
             groups = defaultdict[int, list[Block]](list)
@@ -166,6 +178,15 @@ class SelectionTasks:
         digest = await retry_put(blobs, partial(blobs.put_record, record, request.write_sequence))
         counts = tuple((start, summary.row_count) for start, summary in intervals.items())
         return SelectedRows(digest, totals.summary, counts)
+
+
+async def _call_holder(network: Network, address: str, request: FilterBlocks) -> FilteredBlocks:
+    """Probes tell a failed holder from one that is busy, or compiles its kernels."""
+    with TaskSet() as tasks:
+        call = tasks.start_task(network.call(address, request, FILTER_TIMEOUT))
+        while not (await asyncio.wait([call], timeout=PROBE_INTERVAL))[0]:
+            await network.call(address, GetIdentity(), PROBE_TIMEOUT)
+        return call.result()
 
 
 def _is_referenced(block: Block, selected_count: int) -> bool:
