@@ -11,6 +11,13 @@ import numpy as np
 from dualgap.rows.packed.dictionary import create_dictionary
 from dualgap.rows.sparse_rows import Rows, concatenate_rows, slice_rows
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
+from dualgap.solver.completion import (
+    Certificate,
+    bound_next_dual,
+    calibrate_intercept,
+    find_certificate,
+    is_next_dual_promising,
+)
 from dualgap.solver.exchange.direct import DirectExchange
 from dualgap.solver.exchange.model_source import HostedState, host_state
 from dualgap.solver.feedback import FeedbackStep, create_feedback
@@ -28,7 +35,6 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import ShardState, continue_shard_state, create_shard_state
 from dualgap.solver.steps import (
     SolverState,
-    calibrate_intercept,
     complete_step,
     compute_absent_fraction,
     create_solver_state,
@@ -50,14 +56,23 @@ class Version(NamedTuple):
 
 
 class Round(NamedTuple):
-    """bounds and gap describe base, and are None unless every row was evaluated."""
+    """bounds and gap describe base, and are None unless every row was evaluated.
+
+    In a round that certifies base, gap is that of certificate, after any calibration.
+    next_dual is the bound from the round's new duals, or 0.
+    """
 
     base: Version
     parameters: StepParameters
     reports: Sequence[WorkerReport]
     bounds: Bounds | None
     gap: float | None
-    is_certified: bool
+    certificate: Certificate | None = None
+    next_dual: float = 0.0
+
+    @property
+    def is_certified(self) -> bool:
+        return self.certificate is not None
 
 
 def pack_blocks(blocks: Mapping[int, Rows], threads: Threads) -> dict[int, PackedBlock]:
@@ -71,7 +86,10 @@ def pack_blocks(blocks: Mapping[int, Rows], threads: Threads) -> dict[int, Packe
 
 
 class InProcessJob:
-    """assignment has the block keys of each worker. With previous, the job is a warm start."""
+    """assignment has the block keys of each worker. With previous, the job is a warm start.
+
+    head is the last committed version, and certified the model that has ended the job.
+    """
 
     def __init__(
         self,
@@ -81,19 +99,21 @@ class InProcessJob:
         previous: "InProcessJob | None" = None,
         worker_thread_count: int = 1,
         thread_count: int = 1,
+        packed_blocks: Mapping[int, PackedBlock] | None = None,
     ) -> None:
         self.problem, self.blocks, self.best_dual = problem, dict(blocks), 0.0
         self._threads = Threads(thread_count)
         self.solvers = [
             WorkerSolver(Threads(worker_thread_count), lambda: True) for _ in assignment
         ]
-        self.packed_blocks = pack_blocks(blocks, self._threads)
+        self.packed_blocks = dict(packed_blocks or pack_blocks(blocks, self._threads))
         self._last_results: dict[int, StepResult] = {}
         self._round_count = 0
         self._hosted: dict[int, HostedState] = {}
         self._exchanges = defaultdict[tuple[int, int], DirectExchange](DirectExchange)
+        self.certified: Version | None = None
         self._pending, self._retired = set(blocks), set[int]()
-        weights, intercept = previous.get_model() if previous else (np.zeros(0), 0.0)
+        weights, intercept = previous.get_model(previous.head) if previous else (np.zeros(0), 0.0)
         features, indices = np.flatnonzero(weights), range(problem.shard_count)
         shards = [
             create_shard_state(problem, index, features, weights[features]) for index in indices
@@ -127,8 +147,11 @@ class InProcessJob:
         self._threads.map_items(load_blocks, range(len(assignment)))
 
     def get_model(self, version: Version | None = None) -> tuple[Floats, float]:
-        """Return the weights and the intercept, by default of the head."""
-        version, weights = version or self.head, np.zeros(self.problem.feature_count)
+        """Return the weights and the intercept, by default of the certified model or the head."""
+        version, weights = (
+            version or self.certified or self.head,
+            np.zeros(self.problem.feature_count),
+        )
         for shard in version.shards:
             features = self.problem.layout.find_features(shard.index, shard.columns.positions)
             weights[features] = shard.weights
@@ -146,8 +169,8 @@ class InProcessJob:
         slow: Collection[int] = (),
         clocks: Mapping[int, Clock] | None = None,
     ) -> Round:
-        """Commit one round, unless it certifies its base. Slow workers have no time at all."""
-        problem, base = self.problem, self.head
+        """Commit one round, unless its base is certified without it. Slow workers have no time."""
+        problem, base, self.certified = self.problem, self.head, None
         sizes = [(worker, item.report.row_count) for worker, item in self._last_results.items()]
         workers = {worker for worker, keys in enumerate(self.assignment) if keys}
         parameters = plan_step(problem, base.state).scale_changes(sizes, workers)
@@ -160,7 +183,8 @@ class InProcessJob:
             problem, base.state, parameters, self.feedback.assign_blocks(groups)
         )
         steps = {key: self.create_input(key, feedback.create_parameters(key)) for key in groups}
-        steps = {key: step for key, step in steps.items() if step.selection and key not in absent}
+        all_steps = {key: step for key, step in steps.items() if step.selection}
+        steps = {key: step for key, step in all_steps.items() if key not in absent}
 
         def run_worker(worker: int) -> StepResult:
             solver, step, last = self.solvers[worker], steps[worker], self._last_results.get(worker)
@@ -174,18 +198,59 @@ class InProcessJob:
 
         self._host_shards()
         results = dict(zip(steps, self._threads.map_items(run_worker, steps), strict=True))
-        reports, bounds, gap = [result.report for result in results.values()], None, None
-        row_count = sum(report.processed_row_count for report in reports)
-        if base.state.is_model and row_count == problem.row_count:
-            row_sums = np.sum([report.row_sums for report in reports], axis=0).tolist()
-            bounds = compute_bounds(problem, summarize_model(problem, base.state)[0], row_sums)
-            self.best_dual = max(self.best_dual, bounds.dual)
-            if (gap := bounds.primal - self.best_dual) <= problem.target_gap:
-                if decision := calibrate_intercept(problem, base.state, row_sums):
-                    self.head = base._replace(state=decision.state, step=decision.step)
-                return Round(base, parameters, reports, bounds, gap, decision is None)
+        reports = [result.report for result in results.values()]
+        record = Round(base, parameters, reports, None, None)
+        if not base.state.is_model:
+            self._commit_results(parameters, feedback, steps, results)
+            return record
+        complete = {
+            worker: result.report for worker, result in results.items() if result.completed_count
+        }
+        row_sums = self._sum_rows(complete.values())
+        if row_sums and (record := self._add_bounds(record, row_sums)).is_certified:
+            self.head = self.certified or base
+            return record
+        if row_sums and record.gap is not None and record.gap <= problem.target_gap:
+            state, step = calibrate_intercept(problem, base.state, row_sums)
+            self.head = base._replace(state=state, step=step)
+            return record
+        # Backup tasks would pull the base's model after the step.
+        backup_steps = {
+            worker: self.add_models(worker, step)
+            for worker, step in all_steps.items()
+            if parameters.probes and worker not in complete
+        }
         self._commit_results(parameters, feedback, steps, results)
-        return Round(base, parameters, reports, bounds, gap, False)
+        if not (parameters.probes and is_next_dual_promising(problem, self.head.state)):
+            return record
+        # They evaluate the rows of absent and interrupted workers.
+        backups = [
+            self.solvers[worker].evaluate_blocks(step, never_expire).report
+            for worker, step in backup_steps.items()
+        ]
+        probe_sums = np.sum([report.probe_sums for report in (*reports, *backups)], axis=0).tolist()
+        row_sums = self._sum_rows([*complete.values(), *backups])
+        assert row_sums is not None
+        next_dual = bound_next_dual(problem, self.head.state, probe_sums)
+        return self._add_bounds(record._replace(next_dual=next_dual), row_sums)
+
+    def _sum_rows(self, reports: Collection[WorkerReport]) -> list[float] | None:
+        if sum(report.processed_row_count for report in reports) != self.problem.row_count:
+            return None
+        return list(map(float, np.sum([report.row_sums for report in reports], axis=0)))
+
+    def _add_bounds(self, record: Round, row_sums: list[float]) -> Round:
+        problem, (state, _, _, step) = self.problem, record.base
+        assert step is not None
+        bounds = compute_bounds(problem, summarize_model(problem, state)[0], row_sums)
+        self.best_dual, primal = max(self.best_dual, bounds.dual), bounds.primal
+        duals = self.best_dual, record.next_dual
+        certificate = find_certificate(problem, state, step, row_sums, *duals)
+        if certificate is not None:
+            self.certified = record.base._replace(state=certificate.state, step=certificate.step)
+            primal = certificate.bounds.primal
+            self.best_dual = max(self.best_dual, certificate.bounds.dual)
+        return record._replace(bounds=bounds, gap=primal - self.best_dual, certificate=certificate)
 
     def evaluate_gap(self) -> float:
         """Return the gap of the head, from an evaluation of all rows."""
@@ -201,7 +266,7 @@ class InProcessJob:
         return bounds.primal - max(self.best_dual, bounds.dual)
 
     def run_rounds(self, max_round_count: int) -> Iterator[Round]:
-        """Yield rounds until one certifies its base. A job's count of rounds omits that one."""
+        """Yield rounds until one certifies its base."""
         for _ in range(max_round_count + 1):
             yield (record := self.run_round())
             if record.is_certified:

@@ -23,7 +23,8 @@ def test_stages_run_on_generated_logs(tmp_path, monkeypatch):
     assert cold["import"]["rows"] == 30000
     assert preemption["import"]["rows"] == pytest.approx(30000 * 10 / (7 * 132), abs=1)
     assert cold["train"]["gap"] <= 1e-4
-    assert audit["audit"]["gap"] == pytest.approx(preemption["train"]["gap"], rel=0.01)
+    # The audit evaluates the duals that a last pass only bounds.
+    assert -1e-12 < preemption["train"]["gap"] - audit["audit"]["gap"] < 1e-5
     for key in ("worker_core_seconds", "worker_gigabytes", "worker_peak_gigabytes"):
         assert cold["total"][key] > 0
     assert not list(tmp_path.glob("cluster-*"))

@@ -185,8 +185,7 @@ class History:
 
     def _check_job_result(self, job, latest):
         if job.state == "certified":
-            is_head_certified = latest.certified and latest.manifest == job.head
-            require_property(is_head_certified, "gap", f"a certified job ended at {latest}")
+            self.rounds.check_certified_job(job, latest)
         elif job.state == "failed" and not job.reason.startswith(LIMIT_REASONS):
             require_property(
                 job.options.job_id in self.stalling_job_ids and job.reason.startswith(STALL_REASON),

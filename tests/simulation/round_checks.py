@@ -42,6 +42,11 @@ def map_block_states(manifest):
     return {block_id: group.state for group in manifest.groups for block_id in group.block_ids}
 
 
+def is_bound(reported, recomputed, must_be_equal):
+    is_equal = math.isclose(reported, recomputed, abs_tol=TOLERANCE)
+    return is_equal or (reported > recomputed and not must_be_equal)
+
+
 def require_stall(manifest):
     """Require that the step after manifest exceeds FAILURE_TIMEOUT unless it makes progress."""
     state = manifest.solver.controller.safeguard
@@ -139,9 +144,27 @@ class RoundChecker:
             f"a stalled job ended at {version}",
         )
 
+    def check_certified_job(self, job, version):
+        """Require that version is the head, or the base of its pass, apart from a calibration."""
+        head, _ = self._read_head(job)
+        if version.next_manifest:
+            require_property(version.next_manifest == job.head, "gap", f"{version} has other duals")
+            head = self._replicas.get_record(head.base, Manifest)
+        manifest = self._replicas.get_record(version.manifest, Manifest)
+        step = replace(head.step, intercept_change=manifest.step.intercept_change)
+        dense = replace(head.solver.dense, weights=manifest.solver.dense.weights)
+        require_property(
+            version.certified
+            and manifest == replace(head, step=step, solver=replace(head.solver, dense=dense)),
+            "gap",
+            f"a certified job ended at {version}",
+        )
+
     def check_version(self, version):
         if version.manifest not in self.models:
-            self.models[version.manifest] = self._audit_version(version)
+            self.models[version.manifest] = self._audit_manifest(version.manifest, version.weights)
+        if version.next_manifest and version.next_manifest not in self.models:
+            self.models[version.next_manifest] = self._audit_manifest(version.next_manifest)
         is_certified = version.gap is not None and version.gap <= version.target_gap
         require_property(version.certified == is_certified, "gap", f"wrong flag in {version}")
         if version.gap is not None:
@@ -173,11 +196,13 @@ class RoundChecker:
             "gap",
             f"objective={value} and optimum={optimum} contradict {version}",
         )
+        # A job bounds a calibrated model and the duals of next_manifest without evaluating them.
+        is_calibrated = self._replicas.get_record(version.manifest, Manifest).step.intercept_change
         require_property(
             dual_model is not None
             and dual_model.plan == model.plan
-            and math.isclose(version.primal, model.bounds.primal, abs_tol=TOLERANCE)
-            and math.isclose(version.dual, dual_model.bounds.dual, abs_tol=TOLERANCE),
+            and is_bound(version.primal, model.bounds.primal, not is_calibrated)
+            and is_bound(-version.dual, -dual_model.bounds.dual, not version.next_manifest),
             "gap",
             f"the audit does not reproduce the bounds of {version}",
         )
@@ -195,15 +220,14 @@ class RoundChecker:
         block_ids = range(len(self._get_blocks(manifest)))  # The first model drops retired blocks.
         return map_block_states(manifest) == {key: expected_states[key] for key in block_ids}
 
-    def _audit_version(self, version):
+    def _audit_manifest(self, digest, weights_digest=None):
         """Recompute the model from the rows that the client generated and the committed duals."""
         replicas = self._replicas
-        manifest = replicas.get_record(version.manifest, Manifest)
+        manifest = replicas.get_record(digest, Manifest)
         plan = replicas.get_record(manifest.plan, Plan)
-        problem, model = plan.problem, self._read_model(version.weights)
-        is_same = replicas.get_record(version.weights, WeightIndex) == create_weight_index(
-            plan, manifest
-        )
+        index = create_weight_index(plan, manifest)
+        problem, model = plan.problem, self._read_model(index)
+        is_same = not weights_digest or replicas.get_record(weights_digest, WeightIndex) == index
         require_property(is_same, "model", f"round {manifest.round} serves other weights")
         base = replicas.get_record(manifest.base, Manifest)
         auditor = RowAuditor(problem, manifest.solver, *model, Threads())
@@ -241,14 +265,13 @@ class RoundChecker:
             base = self._replicas.get_record(base.base, Manifest)
         if base.shards[index]:
             return continue_shard_state(plan.problem, self._read_shard(plan.problem, base, index))
-        weights = (
-            self._read_model(plan.starting_weights)[0] if plan.starting_weights else np.zeros(0)
-        )
+        weights = np.zeros(0)
+        if digest := plan.starting_weights:
+            weights, _ = self._read_model(self._replicas.get_record(digest, WeightIndex))
         features = np.flatnonzero(weights)
         return create_shard_state(plan.problem, index, features, weights[features])
 
-    def _read_model(self, digest):
-        index = self._replicas.get_record(digest, WeightIndex)
+    def _read_model(self, index):
         weights = np.zeros(index.feature_count)
         parts = (decode_weight_part(self._replicas.get_content(part)) for part in index.parts)
         for features, values in (*parts, *index.extra_weights):

@@ -82,6 +82,7 @@ class State:
         versions = [version for version in versions if not version.is_weights_only]
         manifests = [job.head for job in active_jobs] + [version.manifest for version in versions]
         manifests += [version.dual_manifest for version in versions + evaluated]
+        manifests += [version.next_manifest for version in versions]
         partitions = [item for dataset in self.datasets.values() for item in dataset.partitions]
         for digest in dict.fromkeys(filter(None, manifests)):
             manifest = get_record(digest, Manifest)

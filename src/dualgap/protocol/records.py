@@ -227,6 +227,9 @@ class Version(msgspec.Struct, frozen=True):
     A version that was loaded from a file has an empty manifest. A job's candidate has version=0.
     With is_weights_only, its rows and duals are released. Its manifest and plan remain readable,
     because they list its partitions.
+
+    next_manifest is the result of the pass that evaluated the model, if its duals give the bound.
+    round is then that of the pass, and a warm start continues from there.
     """
 
     model: str
@@ -246,11 +249,12 @@ class Version(msgspec.Struct, frozen=True):
     weights: Digest | None = None
     pinned: bool = False
     is_weights_only: bool = False
+    next_manifest: Digest | None = None
 
     @property
     def state_manifest(self) -> Digest:
-        """The manifest if the rows and duals that it references are retained, or else empty."""
-        return "" if self.is_weights_only else self.manifest
+        """The later manifest if its rows and duals are retained, or else empty."""
+        return "" if self.is_weights_only else self.next_manifest or self.manifest
 
 
 class RoundRecord(msgspec.Struct, frozen=True):

@@ -273,6 +273,25 @@ def record_evaluation(
     return replace_job(root, replace(job, recent_rounds=(*job.recent_rounds[:-1], record)))
 
 
+def certify_version(
+    root: Root, job_id: str, head: Digest, version: Version, bounds: Bounds
+) -> Root:
+    """Make version that of the job's last round, and publish it unless it is a candidate."""
+    job = get_job_at(root, job_id, head)
+    version = _add_bounds(version, bounds, job.get_dual_bound_version())
+    assert version.certified
+    if not (version.version or job.candidates):
+        version = replace(version, version=get_model(root, version.model).next_version)
+    job = replace(
+        job,
+        recent_rounds=(*job.recent_rounds[:-1], replace(job.recent_rounds[-1], version=version)),
+        evaluated_version=version,
+        unpublished_gap=None,
+        is_dual_bound_stale=False,
+    )
+    return replace_job(_store_version(root, version), job)
+
+
 def record_sent_bytes(root: Root, job_id: str, head: Digest, sent_byte_count: int) -> Root:
     return replace_job(
         root, replace(get_job_at(root, job_id, head), sent_byte_count=sent_byte_count)
@@ -440,7 +459,8 @@ def _add_bounds(version: Version, bounds: Bounds, previous: Version | None) -> V
     version = replace(version, gap=gap, primal=bounds.primal, certified=gap <= version.target_gap)
     if previous is not None and get_best_dual(previous) > bounds.dual:
         return replace(version, dual=previous.dual, dual_manifest=previous.dual_manifest)
-    return replace(version, dual=bounds.dual, dual_manifest=version.manifest)
+    dual_manifest = version.next_manifest or version.manifest
+    return replace(version, dual=bounds.dual, dual_manifest=dual_manifest)
 
 
 def _store_version(root: Root, version: Version) -> Root:

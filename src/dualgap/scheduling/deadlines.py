@@ -72,6 +72,8 @@ class AttemptTimes:
         else:
             is_repair = request.parameters.kind == StepKind.REPAIR
             limit = max(limit, round_seconds) if is_repair else deadline
+            if request.parameters.probes:  # Backup tasks would evaluate all its rows again.
+                limit = max(limit, BACKUP_FACTOR * median + NOISE_SECONDS)
             # The pending workers learn the final limit only with the last report of another.
             late = max(limit, self._last_report_time) + deadline - median
             late += statistics.median(self._sending_seconds or [0.0])

@@ -17,9 +17,9 @@ from msgspec.structs import replace
 
 from dualgap.errors import NotCertifiedError
 from dualgap.solver.certificate.bounds import choose_dual_scale, merge_column_summaries
+from dualgap.solver.certificate.calibration import compute_intercept_change
+from dualgap.solver.certificate.probes import list_probes
 from dualgap.solver.certificate.row_sums import (
-    CURVATURE_SUM,
-    GRADIENT_SUM,
     LOSS_SUM,
     REPAIRED_RESIDUAL,
     ROW_RESIDUAL,
@@ -67,8 +67,11 @@ from dualgap.solver.parameters import (
 )
 from dualgap.solver.problem import Problem
 
-# The largest relative difference between a certified logistic model's mean prediction and label.
-_MAX_CALIBRATION_ERROR = 0.004
+# Workers sum at the probes once the estimated gap is below this multiple of its target, and in a
+# warm start's first passes, whose estimates are for the previous job's duals.
+_PROBE_RATIO, _PROBED_WARM_PASS_COUNT = 4.0, 3
+# The Newton step of a warm start has rho_j = this * H_j (journal/one-pass-certificate.md).
+_START_HESSIAN_FRACTION = 2.0
 # Workers prepare a REPAIR step once the rest of the gap is below this multiple of its target.
 _REPAIR_PREPARATION_RATIO = 8.0
 # A REPAIR step is repeated, which removes its rounding errors, if its cost fell to this fraction.
@@ -164,6 +167,15 @@ def plan_step(problem: Problem, state: SolverState) -> StepParameters:
     if not state.is_model:
         dense = DenseParameters(state.dense.weights)
         return StepParameters(state.kind, state.proximal, dense, state.passes)
+    parameters = _plan_pass(problem, state)
+    is_near = sum(estimate_next_residuals(problem, state)) <= _PROBE_RATIO * problem.target_gap
+    is_early = problem.is_warm and state.controller.safeguard.step_count < _PROBED_WARM_PASS_COUNT
+    if is_near or is_early or state.kind == StepKind.REPAIR:
+        return replace(parameters, probes=list_probes(problem))
+    return parameters
+
+
+def _plan_pass(problem: Problem, state: SolverState) -> StepParameters:
     repair = choose_dual_repair(problem, state)
     dense = DenseBlock(problem, state.dense, state.proximal).create_parameters()
     parameters = StepParameters(
@@ -271,6 +283,8 @@ def decide_step(
         max_loss = _MAX_STARTING_LOSS_RATIO * loss_sum
         step = replace(step, resets_weights=problem.is_warm and bool(row_sums[LOSS_SUM] > max_loss))
         is_warm = problem.is_warm and not step.resets_weights
+        if is_warm and problem.objective.has_probabilities and not problem.l1:
+            step = replace(step, start_hessian_fraction=_START_HESSIAN_FRACTION)
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
         features = select_frequent_features([item.frequent_columns for item in shard_sums])
         state = replace(state, frequent_features=features)
@@ -281,7 +295,7 @@ def decide_step(
         state = replace(state, row_residuals=(state.row_residuals[1], signals.residuals.row))
     elif sum(report.processed_row_count for report in reports) == problem.row_count:
         # A REPAIR step keeps the weights, so its row sums give their best intercept.
-        step = replace(step, intercept_change=_compute_intercept_change(problem, row_sums.tolist()))
+        step = replace(step, intercept_change=compute_intercept_change(problem, row_sums.tolist()))
     if choice is not None:
         step = replace(step, proximal=choice.proximal, rule=choice.rule)
         state = replace(
@@ -339,31 +353,6 @@ def complete_step(
         if row + feature < problem.target_gap < row + feature + dense:
             return replace(state, kind=StepKind.REPAIR)
     return state
-
-
-def calibrate_intercept(
-    problem: Problem, state: SolverState, row_sums: Sequence[float]
-) -> Decision | None:
-    """Return the step to the best intercept, unless the model is calibrated."""
-    change, error = _compute_intercept_change(problem, row_sums), row_sums[GRADIENT_SUM]
-    if not change or abs(error) <= _MAX_CALIBRATION_ERROR * problem.mean_label * problem.weight_sum:
-        return None
-    repair = choose_dense_repair(problem, state.dense)
-    step = ShardStep(StepKind.CALIBRATE, state.proximal, repair=repair, intercept_change=change)
-    dense = DenseBlock(problem, state.dense, state.proximal).apply_step(state.dense, step)
-    return Decision(replace(state, dense=dense), step)
-
-
-def _compute_intercept_change(problem: Problem, row_sums: Sequence[float]) -> float:
-    """row_sums covers all rows. The mean prediction is nearly a logistic function of the intercept,
-    with a known value and slope."""
-    label = problem.mean_label
-    prediction = label + row_sums[GRADIENT_SUM] / problem.weight_sum
-    is_applicable = problem.objective.has_probabilities and problem.objective.fit_intercept
-    if not (is_applicable and 0 < prediction < 1 and row_sums[CURVATURE_SUM]):
-        return 0.0
-    change = math.log(label * (1 - prediction) / (prediction * (1 - label)))
-    return change * prediction * (1 - prediction) * problem.weight_sum / row_sums[CURVATURE_SUM]
 
 
 def _sum_reductions(reductions: Sequence[ShardReduction]) -> ShardReduction:

@@ -1,12 +1,16 @@
 """Collects the objective sums of one version, so that no row counts twice."""
 
 import math
+from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.errors import NotCertifiedError
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
 from dualgap.solver.certificate.row_sums import SUM_COUNT, WEIGHT_SUM
+from dualgap.solver.completion import Certificate, bound_next_dual, find_certificate
+from dualgap.solver.parameters import ShardStep
 from dualgap.solver.problem import Problem
 from dualgap.solver.steps import SolverState, estimate_gap, summarize_model
 from dualgap.storage.digests import Digest
@@ -31,16 +35,17 @@ class Evaluation:
         self._state = state
         self._sampled_sums = np.zeros(SUM_COUNT)
         self._is_evaluated = np.zeros(block_count, bool)
+        self._scan_results: list[WorkerResult] = []
 
-    def add_report(self, result: WorkerResult) -> None:
+    def add_report(self, result: WorkerResult, is_pass: bool = False) -> None:
         """A report's sums cover all its blocks, so one that repeats a block is only a sample."""
         if result.base != self.manifest:
             return
         self._sampled_sums += result.report.row_sums
-        block_ids = np.array(result.evaluated_block_ids, np.int64)
-        if len(block_ids) and not self._is_evaluated[block_ids].any():
+        if _mark_new_blocks(self._is_evaluated, result):
             self.row_sums += result.report.row_sums
-            self._is_evaluated[block_ids] = True
+        if not is_pass:
+            self._scan_results.append(result)
 
     def get_missing_blocks(self) -> set[int]:
         return set(np.flatnonzero(~self._is_evaluated).tolist())
@@ -59,6 +64,33 @@ class Evaluation:
                 "rescale the features or the labels"
             )
         return bounds
+
+    def find_certificate(
+        self, step: ShardStep | None, best_dual: float, next_dual: float = 0.0
+    ) -> Certificate | None:
+        """step is that of the version. The other arguments are those of find_certificate."""
+        if step is None or self.compute_bounds() is None:
+            return None
+        row_sums = self.row_sums.tolist()
+        return find_certificate(self._problem, self._state, step, row_sums, best_dual, next_dual)
+
+    def bound_next_dual(self, state: SolverState, results: Iterable[WorkerResult]) -> float:
+        """Return a dual bound of state, or 0 if a block lacks the probe sums of its duals.
+
+        results are all those that the pass from this version to state includes. Other blocks keep
+        their duals, which an evaluation has summed, and an interrupted pass adds its changes.
+        """
+        is_summed, sums = np.zeros_like(self._is_evaluated), []
+        for result in results:
+            if not (result.completed_fraction < 1 or _mark_new_blocks(is_summed, result)):
+                return 0.0
+            sums.append(result.report.probe_sums)
+        for result in self._scan_results:
+            if _mark_new_blocks(is_summed, result):
+                sums.append(result.report.probe_sums)
+        if not (is_summed.all() and all(sums)):
+            return 0.0
+        return bound_next_dual(self._problem, state, np.sum(sums, axis=0).tolist())
 
     def find_failure_reason(self) -> str | None:
         """Return a reason once the version is accurate, if the target gap is unreachable."""
@@ -93,3 +125,12 @@ class Evaluation:
             sums[WEIGHT_SUM] > 0
             and estimate_gap(self._problem, self._state, sums) <= self._problem.target_gap
         )
+
+
+def _mark_new_blocks(is_marked: NDArray[np.bool_], result: WorkerResult) -> bool:
+    """Mark the completed blocks of result, unless it has none or repeats one."""
+    block_ids = np.array(result.evaluated_block_ids, np.int64)
+    if not len(block_ids) or is_marked[block_ids].any():
+        return False
+    is_marked[block_ids] = True
+    return True

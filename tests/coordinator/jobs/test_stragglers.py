@@ -23,9 +23,9 @@ CONSTANTS = {
 class Experiment:
     """calls holds (address, request, reply) for each answered call."""
 
-    def __init__(self, monkeypatch, seed=0, partition="large"):
+    def __init__(self, monkeypatch, seed=0, partition="large", constants=CONSTANTS):
         options = {"activities": (), "initial_partitions": (partition,), "read_seconds": 50.0}
-        scenario = Scenario(seed, worker_count=WORKER_COUNT, constants=CONSTANTS, **options)
+        scenario = Scenario(seed, worker_count=WORKER_COUNT, constants=constants, **options)
         self.simulation = Simulation(scenario)
         self.cluster, self.states = self.simulation.cluster, self.simulation.history.states
         self.calls, self.evicted_ids = [], []

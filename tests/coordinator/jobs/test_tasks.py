@@ -15,20 +15,22 @@ from dualgap.training.attempt import Attempt
 from dualgap.training.messages import ResendUpdate, RunAttempt, RunTask, WorkerResult
 from dualgap.worker.attempt_control import AttemptControl
 from dualgap.worker.row_store import RowStore
-from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
+from tests.coordinator.jobs.test_stragglers import CONSTANTS, WORKER_COUNT, Experiment
 from tests.simulation.loop import ProcessLoop
 from tests.simulation.network import LOST
 from tests.simulation.runner import wait_until
 from tests.simulation.violations import Violation
 
 STALL_SECONDS = 5.0
+# Without probes a job ends with an evaluation. test_one_pass_jobs.py has faults in a last pass.
+WITHOUT_PROBES = CONSTANTS | {"solver.steps._PROBE_RATIO": 0.0}
 
 
 class TaskExperiment(Experiment):
     """Runs a job, and then the same job with a fault in its statistics or its last evaluation."""
 
     def __init__(self, monkeypatch, phase, seed=0):
-        super().__init__(monkeypatch, seed)
+        super().__init__(monkeypatch, seed, constants=WITHOUT_PROBES)
         self.phase = phase
 
     def run_with_rule(self, rule):
@@ -207,7 +209,7 @@ def test_pass_closes_near_the_median_worker_without_a_stalled_one(monkeypatch):
 def require_evaluation_without_straggler(monkeypatch, factor, seed=0):
     """Slow down worker-0 in a job's last evaluation, which must end without its complete report,
     in one attempt, and at most 1.3 rounds later than without it."""
-    experiment = Experiment(monkeypatch, seed)
+    experiment = Experiment(monkeypatch, seed, constants=WITHOUT_PROBES)
 
     async def run_job(name):
         rounds = await experiment.run_job(name)

@@ -67,7 +67,9 @@ def test_round_metrics_equal_the_last_round_and_a_deleted_model_has_none(url, cl
     version = client.train_model(unique_name, DATASET)
     phases = client.get_job(version.job).rounds[-1].phase_seconds
     metrics = scrape_metrics(url)
-    leader_phases = ("assign", "workers", "sum", "step", "fsync", "commit")
+    # A round that ends its job cannot store the duration of its own commit.
+    leader_phases = ("assign", "workers", "sum", "step", "fsync")
+    leader_phases += ("commit",) * (version.next_manifest is None)
     for phase in leader_phases:
         assert metrics["dualgap_round_phase_seconds", phase] == phases[phase]
     assert metrics["dualgap_round_worker_phase_seconds", "pass"] == phases["pass"]

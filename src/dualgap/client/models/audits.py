@@ -70,7 +70,7 @@ async def audit_version(
             mismatches, bounds = await _recompute_version(connection, runner, version)
     except (MissingBlobError, CollectedError) as error:
         retained = await connection.send_read(ListVersions(model))
-        if all(other.state_manifest != version.manifest for other in retained):
+        if all(other.state_manifest != version.state_manifest for other in retained):
             raise CollectedError(f"{name} is no longer retained") from error
         if _get_server_ids((await connection.get_status()).server_set) != server_ids:
             message = f"the servers changed during the audit of {name}; run it again"
@@ -108,7 +108,10 @@ async def _recompute_version(
         if dual_manifest.plan != manifest.plan:
             mismatches.append(f"the dual bound belongs to another job, {dual_plan.job_id!r}")
         bounds = Bounds(bounds.primal, dual_bounds.dual)
-    return mismatches + _compare_bounds(version, bounds), bounds
+    if version.next_manifest not in (None, version.dual_manifest):
+        mismatches.append("next_manifest is not the manifest of the dual bound")
+    is_calibrated = bool(manifest.step and manifest.step.intercept_change)
+    return mismatches + _compare_bounds(version, bounds, is_calibrated), bounds
 
 
 async def _recompute_manifest(
@@ -145,16 +148,25 @@ async def _has_starting_weights(blobs: BlobClient, problem: Problem, manifest: M
     return manifest.base_solver.dense.weights == create_dense_state(problem, weights, None).weights
 
 
-def _compare_bounds(version: Version, bounds: Bounds) -> list[str]:
-    """Return the claims of version that the recomputed bounds contradict."""
+def _compare_bounds(version: Version, bounds: Bounds, is_calibrated: bool = False) -> list[str]:
+    """Return the claims of version that the recomputed bounds contradict.
+
+    A job does not evaluate a calibrated model or the duals of next_manifest, so it may report a
+    weaker bound for them than the audit's.
+    """
     tolerance = BOUND_RELATIVE_TOLERANCE * (abs(bounds.primal) + abs(bounds.dual))
     tolerance += sys.float_info.min  # A gap of 0 is rounded up to a subnormal number.
+    primal, dual = bounds.primal, bounds.dual
+    if is_calibrated and version.primal is not None:
+        primal = max(primal, version.primal)
+    if version.next_manifest and version.dual is not None:
+        dual = min(dual, version.dual)
     return [
         f"the version reports {name}={reported!r}, recomputed {recomputed!r}"
         for name, reported, recomputed in (
-            ("primal", version.primal, bounds.primal),
-            ("dual", version.dual, bounds.dual),
-            ("gap", version.gap, max(0.0, bounds.primal - bounds.dual)),
+            ("primal", version.primal, primal),
+            ("dual", version.dual, dual),
+            ("gap", version.gap, max(0.0, primal - dual)),
         )
         if reported is not None
         and not math.isclose(reported, recomputed, rel_tol=0, abs_tol=tolerance)

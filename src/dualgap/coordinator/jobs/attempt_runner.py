@@ -14,8 +14,13 @@ from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import UnavailableError
 from dualgap.runtime.tasks import TaskSet
-from dualgap.scheduling.deadlines import AttemptTimes
-from dualgap.scheduling.timing import Timing, compute_time_limit, extrapolate_seconds
+from dualgap.scheduling.deadlines import BACKUP_FACTOR, AttemptTimes
+from dualgap.scheduling.timing import (
+    PASS_LIMIT_FACTOR,
+    Timing,
+    compute_time_limit,
+    extrapolate_seconds,
+)
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.storage.digests import Digest
 from dualgap.training.attempt import NO_WORKER, Attempt, Task
@@ -23,6 +28,7 @@ from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import Phase, RunAttempt
 
 # If a worker has completed less of a pass, others evaluate its rows without waiting for it.
+# A pass with probes has a longer limit, so there this applies to any worker that it interrupts.
 SLOW_FRACTION = 0.5
 # An evaluation takes about half of a pass, so this part of the limit of a pass is twice its time.
 EVALUATION_LIMIT_FRACTION = 0.75
@@ -135,7 +141,10 @@ class AttemptRunner:
         is_solve = request.phase == "pass" and request.parameters.kind == StepKind.SOLVE
         is_predicted = (is_solve or request.is_evaluation) and not has_moved
         limit = timing.predict_pass_limit() if is_predicted else math.inf
-        limit *= EVALUATION_LIMIT_FRACTION if request.is_evaluation else 1
+        if request.is_evaluation:
+            limit *= EVALUATION_LIMIT_FRACTION
+        elif request.parameters.probes:
+            limit *= BACKUP_FACTOR / PASS_LIMIT_FACTOR
         requests = {}
         for key, groups in attempt.groups.items():
             worker, parameters = pool.workers[key], request.parameters
@@ -158,7 +167,8 @@ class AttemptRunner:
         attempt.deadline_seconds = max(timing.get_deadline_seconds(), 2 * seconds)
         if request.phase == "pass":
             fractions = {key: item.completed_fraction for key, item in attempt.reports.items()}
-            slow_ids = [key for key in attempt.groups if fractions.get(key, 0) < SLOW_FRACTION]
+            min_fraction = 1.0 if request.parameters.probes else SLOW_FRACTION
+            slow_ids = [key for key in attempt.groups if fractions.get(key, 0) < min_fraction]
             self._slow_ids = {request.base: slow_ids}
         if is_solve:
             times = [

@@ -49,6 +49,10 @@ async def write_initial_manifest(
         async with _detect_lost_weights(term, source):
             head = await find_manifest(blobs, source.state_manifest)
         previous, previous_plan = head or (None, None)
+        if previous and previous_plan and source.next_manifest:
+            # These weights match the duals, and the nodes have them in memory.
+            index = create_weight_index(previous_plan, previous)
+            weights = await blobs.put_record(index, write_sequence, RECORD_TIMEOUT)
         start = WarmStart(weights, index, previous_plan)
     intervals = await term.read_interval_summaries(datasets.values())
     plan_job = partial(create_plan, options, datasets, len(servers), start, intervals)

@@ -16,24 +16,25 @@ from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError, NotCertifiedError, UnavailableError
 from dualgap.protocol import transitions
-from dualgap.protocol.records import Job, Root, RoundRecord, Version
+from dualgap.protocol.records import Job, JobState, Root, RoundRecord, Version
 from dualgap.runtime.concurrency import Result, run_blocking
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.certificate.bounds import Bounds
+from dualgap.solver.completion import Certificate, calibrate_intercept, is_next_dual_promising
 from dualgap.solver.controller.safeguard import StalledJobError
 from dualgap.solver.method.frequent_columns import select_shard_features
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.solver.steps import (
     Decision,
     SolverState,
-    calibrate_intercept,
     complete_step,
     compute_absent_fraction,
     decide_step,
     estimate_next_residuals,
     plan_step,
 )
+from dualgap.storage.digests import Digest
 from dualgap.storage.records import EncodedRecord
 from dualgap.training import measurements
 from dualgap.training.attempt import Attempt
@@ -153,56 +154,75 @@ class JobRunner:
 
     async def _run_round(self, write_sequence: int, timer: PhaseTimer) -> None:
         """Run one attempt, which also evaluates its base. Commit it, or end the job at the base."""
-        base = self.workers.manifest
+        base, evaluation = self.workers.manifest, self._evaluation
         parameters = await self._run_algebra(plan_step, self._problem, base.solver)
         is_last = base.round >= self.job.options.max_rounds
-        attempt, bounds = None, None
+        attempt = None
         # A pass without steps takes half as long, and its update would be discarded.
         if base.solver.is_model and (is_last or self._expects_certificate(base)):
-            bounds = await self._evaluate_head(write_sequence, parameters)
-        if not (is_last or self._is_certified(bounds)):
+            await self._evaluate_head(write_sequence, parameters)
+        if not (is_last or self._is_head_accurate()):
             phase: Phase = "statistics" if parameters.is_statistics else "pass"
             attempt = await self._run_phase(
                 phase, write_sequence, parameters, base.pending_block_ids
             )
-            if base.solver.is_model:
-                bounds = self._evaluation.compute_bounds()
-                if bounds is None and self._evaluation.is_probably_certified():
-                    bounds = await self._evaluate_head(write_sequence, parameters)
-                elif self.job.unevaluated_model_count >= MAX_UNEVALUATED_MODEL_COUNT:
-                    with contextlib.suppress(UnavailableError):  # The pass is still committed.
-                        bounds = await self._evaluate_head(write_sequence, parameters)
+            if base.solver.is_model and evaluation.is_probably_certified():
+                await self._evaluate_head(write_sequence, parameters)
+            elif base.solver.is_model and (
+                self.job.unevaluated_model_count >= MAX_UNEVALUATED_MODEL_COUNT
+            ):
+                with contextlib.suppress(UnavailableError):  # The pass is still committed.
+                    await self._evaluate_head(write_sequence, parameters)
         timer.end_phase("workers")
         timer.split_phase("workers", "assign", attempt.wait_seconds if attempt else 0.0)
-        if reason := self._evaluation.find_failure_reason():
-            return await self._finish_job(bounds, reason)
-        if attempt is not None and not self._is_certified(bounds):
-            try:
-                manifest = await self._aggregate_updates(attempt, write_sequence, timer)
-            except StalledJobError as error:
-                if can_restart_cold(self.job, self._problem, base.round):
-                    raise
-                bounds = await self._evaluate_head(write_sequence, parameters)
-                return await self._finish_job(bounds, str(error))
-            await self._commit_round(attempt, manifest, bounds, write_sequence, timer)
-            self._timing.record_round(
-                sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"]
-            )
-            return
-        decision = None
-        if self._is_certified(bounds):
-            decision = calibrate_intercept(
-                self._problem, base.solver, self._evaluation.row_sums.tolist()
-            )
-        if decision is None:
-            await self._finish_job(bounds)
-        elif is_last and base.step is not None and base.step.kind == StepKind.CALIBRATE:
-            await self._finish_job(None)
-        else:
+        bounds = evaluation.compute_bounds()
+        if reason := evaluation.find_failure_reason():
+            await self._fail_job(bounds, reason)
+        elif certificate := self._find_certificate():
+            await self._certify_head(certificate, write_sequence)
+        elif self._is_head_accurate():
+            if is_last and base.step is not None and base.step.kind == StepKind.CALIBRATE:
+                return await self._fail_job(None)
+            decision = calibrate_intercept(self._problem, base.solver, evaluation.row_sums.tolist())
             # Readers must not take the base for a certified model, so it gets no gap.
-            await self._commit_round(
-                None, self._create_manifest(decision), None, write_sequence, timer
-            )
+            manifest = self._create_manifest(decision)
+            await self._commit_round(None, manifest, None, write_sequence, timer)
+        elif attempt is None:
+            await self._fail_job(bounds)
+        else:
+            await self._commit_attempt(attempt, parameters, write_sequence, timer)
+
+    async def _commit_attempt(
+        self, attempt: Attempt, parameters: StepParameters, write_sequence: int, timer: PhaseTimer
+    ) -> None:
+        """The commit also ends the job if the attempt's duals certify its base."""
+        evaluation, certificate = self._evaluation, None
+        try:
+            manifest = await self._aggregate_updates(attempt, write_sequence, timer)
+        except StalledJobError as error:
+            if can_restart_cold(self.job, self._problem, self.workers.manifest.round):
+                raise
+            await self._evaluate_head(write_sequence, parameters)
+            return await self._end_stalled_job(str(error), write_sequence)
+        if parameters.probes and is_next_dual_promising(self._problem, manifest.solver):
+            with contextlib.suppress(UnavailableError):  # The pass is still committed.
+                await self._evaluate_head(write_sequence, parameters)
+            timer.end_phase("workers")
+        bounds = evaluation.compute_bounds()
+        if certificate := self._find_certificate():
+            return await self._certify_head(certificate, write_sequence)
+        if parameters.probes and bounds:
+            next_dual = evaluation.bound_next_dual(manifest.solver, attempt.included.values())
+            certificate = self._find_certificate(next_dual)
+        bounds = None if self._is_head_accurate() else bounds
+        await self._commit_round(attempt, manifest, bounds, write_sequence, timer, certificate)
+        self._timing.record_round(sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"])
+
+    async def _end_stalled_job(self, reason: str, write_sequence: int) -> None:
+        if certificate := self._find_certificate():
+            return await self._certify_head(certificate, write_sequence)
+        bounds = None if self._is_head_accurate() else self._evaluation.compute_bounds()
+        await self._fail_job(bounds, reason)
 
     def _expects_certificate(self, base: Manifest) -> bool:
         if base.step is not None and base.step.kind == StepKind.CALIBRATE:
@@ -221,19 +241,23 @@ class JobRunner:
         )
         if phase != "statistics":
             for result in attempt.included.values():
-                self._evaluation.add_report(result)
+                self._evaluation.add_report(result, phase == "pass")
         return attempt
 
-    def _is_certified(self, bounds: Bounds | None) -> bool:
-        version, target_gap = self.job.get_dual_bound_version(), self._problem.target_gap
-        return bounds is not None and transitions.compute_gap(bounds, version) <= target_gap
+    def _find_certificate(self, next_dual: float = 0.0) -> Certificate | None:
+        best_dual = transitions.get_best_dual(self.job.get_dual_bound_version())
+        return self._evaluation.find_certificate(self.workers.manifest.step, best_dual, next_dual)
 
-    async def _evaluate_head(self, write_sequence: int, parameters: StepParameters) -> Bounds:
-        while (bounds := self._evaluation.compute_bounds()) is None:
-            await self._run_phase(
-                "evaluation", write_sequence, parameters, self._evaluation.get_missing_blocks()
-            )
-        return bounds
+    def _is_head_accurate(self) -> bool:
+        """Tell whether the head needs at most a calibration."""
+        if (bounds := self._evaluation.compute_bounds()) is None:
+            return False
+        gap = transitions.compute_gap(bounds, self.job.get_dual_bound_version())
+        return gap <= self._problem.target_gap or self._find_certificate() is not None
+
+    async def _evaluate_head(self, write_sequence: int, parameters: StepParameters) -> None:
+        while block_ids := self._evaluation.get_missing_blocks():
+            await self._run_phase("evaluation", write_sequence, parameters, block_ids)
 
     async def _aggregate_updates(
         self, attempt: Attempt, write_sequence: int, timer: PhaseTimer
@@ -327,7 +351,9 @@ class JobRunner:
         base_bounds: Bounds | None,
         write_sequence: int,
         timer: PhaseTimer,
+        certificate: Certificate | None = None,
     ) -> None:
+        """With the base's certificate, the round's version has the base's weights."""
         options, context, base = self.job.options, self._term.context, self.job.head
         records, results = [EncodedRecord.create(manifest)], attempt.reports if attempt else {}
         worker_count = attempt.count_included_workers() if attempt else 0
@@ -336,7 +362,9 @@ class JobRunner:
         )
         head, version, reports = records[0].digest, None, list(results.values())
         if manifest.solver.is_model:
-            records.append(EncodedRecord.create(create_weight_index(self._plan, manifest)))
+            model = self._calibrate_head(certificate) if certificate else manifest
+            model_records = self._encode_model(model)
+            records = list({item.digest: item for item in (*records, *model_records)}.values())
             number = transitions.get_model(self._term.writer.root, options.model).next_version
             is_constant = not (self._problem.is_warm or self.workers.manifest.solver.is_model)
             version = Version(
@@ -344,12 +372,13 @@ class JobRunner:
                 version=number if is_constant else 0,
                 job=options.job_id,
                 round=manifest.round,
-                manifest=head,
+                manifest=model_records[0].digest,
                 target_gap=self._problem.target_gap,
                 round_deadline_seconds=deadline_seconds,
                 included_workers=worker_count,
                 committed_at=context.get_wall_time(),
-                weights=records[1].digest,
+                weights=model_records[1].digest,
+                next_manifest=head if certificate else None,
             )
         record = RoundRecord(
             round=manifest.round,
@@ -366,10 +395,15 @@ class JobRunner:
         )
 
         def add_round(root: Root) -> Root:
-            root = self._record_evaluation(root, base_bounds)
-            return transitions.commit_round(root, options.job_id, base, head, record)
+            root = self._record_evaluation(root, base_bounds, publishes_head=not certificate)
+            root = transitions.commit_round(root, options.job_id, base, head, record)
+            if certificate is None or version is None:
+                return root
+            return self._finish_certified_job(root, head, version, certificate.bounds)
 
         root = await self._term.writer.commit_change(add_round, write_sequence, records)
+        if certificate:
+            return await self._read_finished_job(root)
         self.job = transitions.get_job_at(root, options.job_id, head)
         timer.end_phase("commit")
         self._commit_seconds = timer.phase_seconds["commit"]
@@ -379,31 +413,65 @@ class JobRunner:
         self.workers.record_commit(manifest)
         self._start_from(manifest)
 
-    def _record_evaluation(self, root: Root, bounds: Bounds | None) -> Root:
+    def _record_evaluation(
+        self, root: Root, bounds: Bounds | None, publishes_head: bool = True
+    ) -> Root:
         job_id, head = self.job.options.job_id, self.job.head
-        is_publishable = self._is_certified(bounds) or self._evaluation.is_publishable()
+        is_publishable = publishes_head and self._evaluation.is_publishable()
         if is_publishable and transitions.is_head_unpublished(self.job):
             root = transitions.publish_head(root, job_id, head)
         return transitions.record_evaluation(root, job_id, head, bounds, self._commit_seconds)
 
-    async def _finish_job(self, bounds: Bounds | None, failure_reason: str = "") -> None:
-        """Commit the head's certificate and the end of the job together."""
-        options, head = self.job.options, self.job.head
-        job_id, seconds = options.job_id, self._term.get_elapsed_seconds(self.job)
-        is_certified, byte_count = self._is_certified(bounds), self._count_sent_bytes()
+    def _calibrate_head(self, certificate: Certificate) -> Manifest:
+        return replace(self.workers.manifest, solver=certificate.state, step=certificate.step)
+
+    def _encode_model(self, manifest: Manifest) -> list[EncodedRecord]:
+        return list(
+            map(EncodedRecord.create, (manifest, create_weight_index(self._plan, manifest)))
+        )
+
+    async def _certify_head(self, certificate: Certificate, write_sequence: int) -> None:
+        """End the job at the head, whose calibration replaces its version."""
+        head, records = self.job.head, []
+        version = self.job.recent_rounds[-1].version
+        assert version is not None
+        if certificate.step != self.workers.manifest.step:
+            records = self._encode_model(self._calibrate_head(certificate))
+            manifest, weights = (record.digest for record in records)
+            version = replace(version, version=0, manifest=manifest, weights=weights)
+
+        def end_job(root: Root) -> Root:
+            root = self._record_evaluation(root, None, publishes_head=False)
+            return self._finish_certified_job(root, head, version, certificate.bounds)
+
+        root = await self._term.writer.commit_change(end_job, write_sequence, records)
+        await self._read_finished_job(root)
+
+    def _finish_certified_job(
+        self, root: Root, head: Digest, version: Version, bounds: Bounds
+    ) -> Root:
+        root = transitions.certify_version(root, self.job.options.job_id, head, version, bounds)
+        reason = f"the gap is at most {self._problem.target_gap:g}"
+        return self._finish_job(root, head, "certified", reason)
+
+    async def _fail_job(self, bounds: Bounds | None, reason: str = "") -> None:
+        """Commit the head's bounds and the end of the job together."""
+        reason = reason or f"reached max_rounds={self.job.options.max_rounds}"
 
         def end_job(root: Root) -> Root:
             root = self._record_evaluation(root, bounds)
-            root = transitions.record_sent_bytes(root, job_id, head, byte_count)
-            if is_certified:
-                reason = f"the gap is at most {self._problem.target_gap:g}"
-                return transitions.finish_job(root, job_id, "certified", reason, seconds)
-            reason = failure_reason or f"reached max_rounds={options.max_rounds}"
-            return transitions.finish_job(root, job_id, "failed", reason, seconds)
+            return self._finish_job(root, self.job.head, "failed", reason)
 
-        self.job = await self._term.reader.read_job(
-            await self._term.writer.commit_change(end_job), job_id
-        )
+        await self._read_finished_job(await self._term.writer.commit_change(end_job))
+
+    def _finish_job(self, root: Root, head: Digest, state: JobState, reason: str) -> Root:
+        job_id, seconds = self.job.options.job_id, self._term.get_elapsed_seconds(self.job)
+        root = transitions.record_sent_bytes(root, job_id, head, self._count_sent_bytes())
+        return transitions.finish_job(root, job_id, state, reason, seconds)
+
+    async def _read_finished_job(self, root: Root) -> None:
+        job_id = self.job.options.job_id
+        self.job = await self._term.reader.read_job(root, job_id)
         logger.info(
             "job_finished job=%s state=%s reason=%r", job_id, self.job.state, self.job.reason
         )

@@ -71,7 +71,11 @@ def list_references(record: Record) -> References:
             for version in versions:
                 references[version.weights] = WeightIndex
                 if not version.is_weights_only:
-                    for manifest in (version.manifest, version.dual_manifest):
+                    for manifest in (
+                        version.manifest,
+                        version.dual_manifest,
+                        version.next_manifest,
+                    ):
                         references[manifest] = ManifestReferences
         case PlanReference():
             references = {record.plan: None}

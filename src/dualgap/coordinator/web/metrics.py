@@ -112,8 +112,9 @@ async def _read_committed_state(reader: StateReader) -> CommittedState:
     started_jobs = (job for job in reversed(jobs) if job.round_count)
     job = max(started_jobs, key=lambda job: job.round_sequence, default=None)
     rounds = await reader.read_rounds(job, job.round_count - 2) if job else ()
-    # The duration of a commit is stored by the next commit.
-    measured = [record for record in rounds if "commit" in record.phase_seconds]
+    # The duration of a commit is stored by the next commit, so one that ends a job has none.
+    is_active = job is not None and job.is_active
+    measured = [record for record in rounds if "commit" in record.phase_seconds or not is_active]
     return CommittedState(root, jobs, measured[-1] if measured else None)
 
 
