@@ -51,16 +51,19 @@ The objectives of both columns agree within the gap.
 | 40% | 1,860 | 390 | 375 |
 | All | 2,110 | 790 | 714 |
 
+The label `conversion` and the attribute `market` add 0.55 bytes to a row of 50. Parsing and encoding took 1,825 to 2,126 core-ns per row with them, and 1,776 to 2,003 without,
+in four alternating runs, before dictionary columns were read without expanding them. With 75,000 rows, the job on `se` takes 0.5 to 0.7 s through `Client`, and 1.0 to 1.2 s through the CLI.
+
 ## Wrong guesses
 
 - The first version decoded block by block. Datasets below 1e8 rows have small blocks, so a 2% selection cost half of the main job. `BlockSequence` decodes a run in one kernel call.
 - Taking the first holder of a block sent all work to one worker once the caches overlapped. The key now selects among the holders.
 - A timeout of 5 s for a holder expired while it compiled the decoder, so every worker read all rows from the servers. A probe now tells a busy holder from a failed one.
-- `evaluate --dataset` divided the blocks without regard to the caches, and read 204 MB for the 120,000 rows of `se`. It now starts each split on its holder.
+- `evaluate --dataset` divided the blocks without regard to the caches, and read 204 MB for the 120,000 rows of `se`. It now starts each split on its holder, and reads 6 MB.
 
 ## What remains
 
-- A partition costs about 17 core-ms, whatever its size: a call to each holder, its summaries and two puts. 1,280 files with 2e6 rows took 7 to 13 s on 4 workers; a warm start that adds 8 takes 0.2 to 0.9 s.
+- A partition costs about 17 core-ms, whatever its size: a call to each holder, its summaries and two puts. 1,280 files with 2e6 rows took 6 s on 4 workers; a warm start that adds 8 takes 0.2 to 0.9 s.
 - The summaries of an extra label decode all its rows once. An import could store them, at a cost to the main job.
 - Admission counts a referenced block with all its stored bytes, which its worker caches.
 - Nothing was measured at the target size, and the simulator has no selections. `tests/faults/test_selections.py` fails holders on real processes.

@@ -133,6 +133,7 @@ def test_csv_and_parquet_files_have_the_same_attribute_values(scenario):
     tables = [create_logs(0), create_logs(1)]
     for table in tables:
         table["is_mobile"], table["zip"] = table.slot == 0, np.where(table.slot == 1, "007", "x")
+    tables[0]["zip"] = tables[0].zip.astype("category").where(tables[0].slot > 0)
     columns = ("is_mobile", "zip", "slot")
     options = replace(SHARED, attribute_columns=columns, ignore_columns=columns)
     scenario.import_tables(tables[:1], options)

@@ -108,18 +108,23 @@ def add_extra_columns(
 
 def _encode_attribute(cells: Any, name: str, column_type: str | None) -> Attribute:
     """A value is the name of its group. Only the distinct cells are converted."""
-    cells = _decode_scalars(cells, name, "--attribute-columns")
     if cells.null_count == len(cells):
         return Attribute((b"",), np.zeros(len(cells), np.int32))
-    encoded = cells.dictionary_encode(null_encoding="encode")
+    if pa.types.is_dictionary(cells.type):  # Its dictionary may have values that no row has.
+        encoded = cells.indices.dictionary_encode(null_encoding="encode")
+        distinct = cells.dictionary.take(encoded.dictionary)
+    else:
+        cells = _decode_scalars(cells, name, "--attribute-columns")
+        encoded = cells.dictionary_encode(null_encoding="encode")
+        distinct = encoded.dictionary
     positions = encoded.indices.to_numpy()
-    if len(encoded.dictionary) > layout.MAX_ATTRIBUTE_VALUE_COUNT:
+    if len(distinct) > layout.MAX_ATTRIBUTE_VALUE_COUNT:
         raise InvalidInputError(
             f"attribute column {quote_text(name)} has over {layout.MAX_ATTRIBUTE_VALUE_COUNT:,} "
             "distinct values"
         )
     try:
-        groups = encode_groups({name: encoded.dictionary}, name, None, column_type)
+        groups = encode_groups({name: distinct}, name, None, column_type)
         texts = groups.dictionary_decode().cast(pa.binary()).fill_null(b"").to_pylist()
         for index, text in enumerate(texts):
             if len(text) > MAX_ATTRIBUTE_BYTE_COUNT:
