@@ -52,7 +52,7 @@ The objectives of both columns agree within the gap.
 | All | 2,110 | 790 | 714 |
 
 The label `conversion` and the attribute `market` add 0.55 bytes to a row of 50. Parsing and encoding took 1,825 to 2,126 core-ns per row with them, and 1,776 to 2,003 without,
-in four alternating runs, before dictionary columns were read without expanding them. With 75,000 rows, the job on `se` takes 0.5 to 0.7 s through `Client`, and 1.0 to 1.2 s through the CLI.
+in four alternating runs. Reading dictionary columns without expanding them gained less than that noise. With 75,000 rows, the job on `se` takes 0.5 to 0.7 s through `Client`, and 1.0 to 1.2 s through the CLI.
 
 ## Wrong guesses
 
