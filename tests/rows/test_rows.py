@@ -66,7 +66,7 @@ def test_slices_concatenate_and_summarize_to_the_whole():
     rounded = {"dense_columns": (), "residuals": None}
     assert replace(merged, **rounded) == replace(summary, **rounded)
     np.testing.assert_allclose(merged.residuals, summary.residuals, rtol=1e-14)
-    np.testing.assert_allclose(merged.dense_columns, summary.dense_columns)
+    np.testing.assert_allclose(*(msgspec.to_builtins(x.dense_columns) for x in (merged, summary)))
     assert (summary.feature_count, summary.max_absolute_value) == (6, 3)
     assert [label for label, _ in summary.label_weights] == [0, 1, 2]
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import signal
+import sys
 from collections.abc import Awaitable, Callable
 from functools import cache
 from pathlib import Path
@@ -28,6 +29,8 @@ WORKER_SHUTDOWN_TIMEOUT_SECONDS = 25
 THREAD_START_TIMEOUT_SECONDS = 60
 MAX_REUSED_ARRAY_BYTES = 2**30
 MAX_FREE_HEAP_BYTES = 2**30
+# While a thread plans a job, each callback of a version read waits this long for the GIL.
+COORDINATOR_SWITCH_SECONDS = 0.0005
 RoleFunction = Callable[[NodeSettings, str, Callable[[], None]], Awaitable[None]]
 
 
@@ -56,6 +59,8 @@ def run_node(
     raise_open_file_limit()
     set_thread_start_timeout(THREAD_START_TIMEOUT_SECONDS)
     configure_allocator(MAX_REUSED_ARRAY_BYTES, MAX_FREE_HEAP_BYTES, arena_count=1)
+    if settings.role == "coordinator":
+        sys.setswitchinterval(COORDINATOR_SWITCH_SECONDS)
     with open_data_directory(settings) as node_id:
         configure_logging(node_id, log_path)
         serve_role = load_role(settings.role == "metadata")

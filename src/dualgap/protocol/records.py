@@ -49,7 +49,7 @@ class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
     interval_summaries: tuple[RowSummary, ...] = ()
 
 
-class FilePath(msgspec.Struct, frozen=True, omit_defaults=True):
+class FilePath(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Where an import has listed a file. A worker's paths are relative to its import directory.
 
     resolved has no symbolic links, and aliases are the other paths under which the file was named.
@@ -64,7 +64,7 @@ class FilePath(msgspec.Struct, frozen=True, omit_defaults=True):
     is_reused: bool = False
 
 
-class Partition(msgspec.Struct, frozen=True):
+class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     """An imported file. identity hashes its content and read options, so imports are idempotent.
 
     feature_count is the declared column count, at least summary.feature_count.

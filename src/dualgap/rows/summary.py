@@ -5,7 +5,6 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import chain
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -33,7 +32,8 @@ _SAMPLE_ROW_COUNT = 64
 _MIN_VALUED_DENSITY, _MIN_BINARY_DENSITY = 0.1, 0.95
 
 
-class DenseColumn(NamedTuple):
+# A leader has thousands of summaries. The garbage collector would visit them for 0.1 s at a time.
+class DenseColumn(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
     """Estimates for a feature's entries, from a sample and without row weights."""
 
     feature: int
@@ -42,7 +42,7 @@ class DenseColumn(NamedTuple):
     deviation: float
 
 
-class RowSummary(msgspec.Struct, frozen=True):
+class RowSummary(msgspec.Struct, frozen=True, gc=False):
     """label_weights lists (label, sum of row weights), ascending, for at most 3 distinct labels.
 
     feature_count is the largest index plus 1. With more than 3 distinct labels, the smallest 3 are

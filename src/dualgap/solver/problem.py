@@ -179,7 +179,8 @@ def choose_dense_features(summary: RowSummary) -> tuple[int, ...]:
     """Return, ascending, the features with the largest norms among the dense and the large ones."""
     square_sums = {feature: value**2 for feature, value in summary.large_columns}
     for column in summary.dense_columns:
-        square_sums[column.feature] = max(get_square_sum(column), square_sums.get(column[0], 0))
+        feature = column.feature
+        square_sums[feature] = max(get_square_sum(column), square_sums.get(feature, 0))
     row_length = summary.nonzero_count // max(1, summary.row_count)
     capacity = min(MAX_LISTED_COLUMN_COUNT, max(_MIN_DENSE_CAPACITY, 2 * row_length))
     features, maxima = sorted(square_sums, key=square_sums.__getitem__), dict(summary.large_columns)

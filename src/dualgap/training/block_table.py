@@ -63,8 +63,9 @@ class BlockTable:
         inherited = []
         for group in groups:
             members = block_ids.take(group.block_ids)
-            members = np.union1d(members, retired_ids[members])
-            members = members[members != ABSENT_BLOCK]
+            # np.union1d takes ten times as long, and holds the GIL.
+            members = np.sort(np.concatenate([members, retired_ids[members]]))
+            members = members[np.diff(members, prepend=ABSENT_BLOCK) != 0]
             is_new[members] = False
             inherited.append(replace(group, block_ids=tuple(members.tolist())))
         inherited.append(DualGroup("", (), tuple(np.flatnonzero(is_new).tolist())))

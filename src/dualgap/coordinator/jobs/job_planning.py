@@ -22,8 +22,8 @@ from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.steps import create_solver_state
 from dualgap.storage.digests import Digest
 from dualgap.storage.weights import WeightIndex
-from dualgap.training.block_table import ABSENT_BLOCK
-from dualgap.training.manifest import Manifest, Plan, ShardParts, create_weight_index
+from dualgap.training.block_table import ABSENT_BLOCK, BlockTable
+from dualgap.training.manifest import DualGroup, Manifest, Plan, ShardParts, create_weight_index
 from dualgap.training.memory import MAX_MEMORY_FRACTION, admit_job, estimate_dual_bytes, sum_memory
 from dualgap.training.planning import WarmStart, create_plan
 
@@ -66,16 +66,18 @@ async def write_initial_manifest(
         list_nodes = term.registry.list_expected_nodes
         summaries = [part.summary for dataset in datasets.values() for part in dataset.partitions]
         byte_count = int(table.byte_counts[: table.current_count].sum())
-        admit_job(problem, summaries, byte_count, list_nodes("server"), list_nodes("worker"))
-    groups, pending_ids = table.inherit_groups((), table), None
+        nodes = list_nodes("server"), list_nodes("worker")
+        await run_blocking(admit_job, problem, summaries, byte_count, *nodes)
+    pending_ids = None
     shards: tuple[ShardParts, ...] = ((),) * problem.shard_count
     if previous is not None and previous_plan is not None and plan.inherits_duals:
         previous_table = await term.read_block_table(previous_plan)
-        groups = table.inherit_groups(previous.groups, previous_table)
+        groups = await run_blocking(table.inherit_groups, previous.groups, previous_table)
         if problem.keeps_sums:
-            is_pending = previous_table.find_blocks(table.keys) == ABSENT_BLOCK
-            is_pending |= np.isin(table.keys, table.keys[table.current_count :])
-            shards, pending_ids = previous.shards, tuple(np.flatnonzero(is_pending).tolist())
+            shards = previous.shards
+            pending_ids = await run_blocking(_list_pending_blocks, table, previous_table)
+    else:
+        groups = (DualGroup("", (), tuple(range(len(table)))),)
     async with _detect_lost_weights(term, source):
         dense_weights = await read_dense_weights(blobs, problem, start.model) if start else None
     manifest = Manifest(
@@ -89,6 +91,14 @@ async def write_initial_manifest(
         has_verified_sums=True,
     )
     return await blobs.put_record(manifest, write_sequence, RECORD_TIMEOUT), problem.target_gap
+
+
+def _list_pending_blocks(table: BlockTable, previous: BlockTable) -> tuple[int, ...]:
+    """Return the ids of the blocks that are new, retired, or have new factors."""
+    is_pending = previous.find_blocks(table.keys) == ABSENT_BLOCK
+    is_pending[table.current_count :] = True
+    is_pending[table.find_blocks(table.keys[table.current_count :])] = True
+    return tuple(np.flatnonzero(is_pending).tolist())
 
 
 async def read_stored_index(term: Term, version: Version) -> tuple[Digest, WeightIndex]:
