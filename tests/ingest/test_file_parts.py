@@ -7,13 +7,16 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import xxhash
 
 from dualgap import ReadOptions
-from dualgap.client.datasets.worker_sources import WorkerFiles
+from dualgap.client.datasets import worker_scheduler
+from dualgap.client.datasets.worker_scheduler import WorkerScheduler
 from dualgap.errors import InvalidInputError
 from dualgap.formats import parquet, text
 from dualgap.formats.readers import open_source, read_rows, read_source
-from dualgap.operations.import_requests import ImportWorkerPart
+from dualgap.ingest.source_files import describe_file
+from dualgap.operations.import_requests import HashWorkerFile, ImportWorkerPart
 from dualgap.protocol.records import BlockList
 from dualgap.rows.row_identity import sketch_rows
 from dualgap.rows.sparse_rows import concatenate_rows
@@ -138,8 +141,9 @@ def test_workers_divide_a_file_and_store_the_blocks_that_a_client_does(disks, mo
         part_counts[workers[0].node_id] += isinstance(request, ImportWorkerPart)
         return await run_operation(self, workers, request)
 
-    part_counts, run_operation = Counter(), WorkerFiles._run_operation
-    monkeypatch.setattr(WorkerFiles, "_run_operation", count_request)
+    part_counts, run_operation = Counter(), WorkerScheduler.run_on_first_worker
+    monkeypatch.setattr(worker_scheduler, "MIN_HEDGE_DELAY", float("inf"))
+    monkeypatch.setattr(WorkerScheduler, "run_on_first_worker", count_request)
     path = write_large_file(disks / "a/logs/rows.parquet")
     for node_id in NODE_IDS[1:]:
         (disks / node_id / "logs/rows.parquet").write_bytes(path.read_bytes())
@@ -153,3 +157,38 @@ def test_workers_divide_a_file_and_store_the_blocks_that_a_client_does(disks, mo
     options = ReadOptions(weight_column="weight", max_invalid_rows=1)
     with pytest.raises(InvalidInputError, match="2 rows are invalid"):
         client.import_files(f"{disks.dataset}-refused", path, options)
+
+
+def test_workers_hash_a_shared_table_together_and_get_the_digest_of_a_client(disks, monkeypatch):
+    async def record_request(self, workers, request):
+        if isinstance(request, HashWorkerFile):
+            pieces[workers[0].node_id] = request.start, request.stop
+        return await run_operation(self, workers, request)
+
+    pieces, run_operation = {}, WorkerScheduler.run_on_first_worker
+    monkeypatch.setattr(worker_scheduler, "MIN_HEDGE_DELAY", float("inf"))
+    monkeypatch.setattr(WorkerScheduler, "run_on_first_worker", record_request)
+    path, generator = disks / "a/logs/rows.parquet", np.random.default_rng(0)
+    users = [generator.bytes(2**13).hex() for _ in range(1600)]  # Four chunks.
+    table = pa.table({"label": np.arange(len(users)) % 2, "user": users})
+    pq.write_table(table, path, compression="none")
+    for node_id in NODE_IDS[1:]:
+        (disks / node_id / "logs/rows.parquet").hardlink_to(path)
+    client, options = disks.client, ReadOptions(label_column="label")
+    (remote,) = client.import_files(disks.dataset, "logs", options, on_workers=True).added
+    assert sorted(pieces.values()) == [(0, 1), (1, 2), (2, 4)]
+    assert describe_file(path, "", options, 2).content_digest == remote.paths[0].content_digest
+    content = bytearray(path.read_bytes())
+    for offset in (1000, len(content) // 2, len(content) - 2**16):
+        content[offset] ^= 1
+        path.write_bytes(content)
+        assert describe_file(path, "", options).content_digest != remote.paths[0].content_digest
+        content[offset] ^= 1
+
+
+def test_table_of_an_earlier_hashing_version_keeps_its_sequential_digest(tmp_path, monkeypatch):
+    path = write_file(tmp_path / "rows.tsv", [0, 1] * 200)
+    monkeypatch.setattr("dualgap.ingest.source_files.HASH_CHUNK_BYTES", 100)
+    options = ReadOptions(label_column="click", hashing_version=3)
+    digest = describe_file(path, "", options, defers_chunks=True).content_digest
+    assert digest == xxhash.xxh3_128_hexdigest(path.read_bytes())

@@ -9,14 +9,19 @@ import subprocess
 import sys
 from typing import Any
 
+import numpy as np
 from numba.core import event
 
 from dualgap.checkpoints.weight_loader import import_weight_changes
 from dualgap.cluster.child_processes import ChildProcess, start_module
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.process_setup import exclude_unused_modules, freeze_new_objects
+from dualgap.rows.normalization import normalize_rows
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, count_sample
+from dualgap.rows.packed.encoder import encode_block
 from dualgap.runtime.parallel import count_cores
 from dualgap.solver import warmup
+from dualgap.storage.stored_blocks import StoredBlock, decode_stored_blocks
 
 MODULE_NAME = "dualgap.cluster.compiler_process"
 KERNEL_LOADERS = {"scan": warmup.load_scan_kernel, "pass": warmup.load_pass_kernel}
@@ -49,12 +54,20 @@ def load_kernels_in_parallel() -> None:
     warmup.load_round_kernels()
 
 
+def load_all_kernels() -> None:
+    """Include those of parsers, importing clients and readers, which otherwise compile on use."""
+    from dualgap.ingest import parser_service
+
+    load_kernels_in_parallel()
+    parser_service.load_kernels()
+    rows, _ = normalize_rows(np.array([0, 2]), np.array([0, 1]), np.array([1.0, 2.0]), np.ones(1))
+    block = StoredBlock(memoryview(encode_block(rows, EMPTY_DICTIONARY)), EMPTY_DICTIONARY)
+    count_sample(decode_stored_blocks([block]))
+    import_weight_changes()
+
+
 if __name__ == "__main__":
     exclude_unused_modules()
     with freeze_new_objects():
-        if sys.argv[1:]:
-            KERNEL_LOADERS[sys.argv[1]]()
-        else:
-            load_kernels_in_parallel()
-            import_weight_changes()
+        (KERNEL_LOADERS[sys.argv[1]] if sys.argv[1:] else load_all_kernels)()
     os._exit(0)

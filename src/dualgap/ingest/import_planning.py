@@ -64,6 +64,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
 
     revision is the ETag or version that an object had before it was hashed.
     part_bounds are the result of Source.list_part_bounds.
+    With an unhashed_chunk_count, content_digest is incomplete until add_chunk_digests.
     """
 
     name: str
@@ -75,6 +76,11 @@ class SourceDescription(msgspec.Struct, frozen=True):
     column_choice: ColumnChoice | None = None
     absent_columns: tuple[str, ...] = ()
     part_bounds: tuple[int, ...] = ()
+    unhashed_chunk_count: int = 0
+
+    def add_chunk_digests(self, digests: bytes) -> "SourceDescription":
+        digest = compute_digest(self.content_digest.encode() + digests)
+        return msgspec.structs.replace(self, content_digest=digest, unhashed_chunk_count=0)
 
     @property
     def part_count(self) -> int:

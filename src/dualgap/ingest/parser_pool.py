@@ -45,6 +45,14 @@ class DescribeFiles(Request[tuple[SourceFile, SourceDescription | None]], frozen
     skipped_files: frozenset[SourceFile] = frozenset()
     listed_states: dict[bytes, FileState] = msgspec.field(default_factory=dict)
     expired_keys: frozenset[int] = frozenset()
+    defers_chunks: bool = False
+
+
+class HashFile(Request[bytes], frozen=True, tag=True):
+    file: SourceFile
+    start: int
+    stop: int
+    thread_count: int
 
 
 class SampleFile(Request[SampleCounts], frozen=True, tag=True):
@@ -78,6 +86,7 @@ class ParseFile(Request[Segment | ParseResult], frozen=True, tag=True):
     part_index: int
 
 
+ParserRequest = ListFiles | DescribeFiles | HashFile | SampleFile | ParseFile
 ParseReplies = AsyncGenerator[Segment | ParseResult, None]
 
 
@@ -131,8 +140,8 @@ class ParserPool:
 
 def _format_request(request: Request[Reply]) -> str:
     """Omit the queries of URIs, which may contain tokens."""
-    assert isinstance(request, ListFiles | DescribeFiles | SampleFile | ParseFile)
-    paths = [request.file.name] if isinstance(request, SampleFile | ParseFile) else request.paths
+    assert isinstance(request, ParserRequest)
+    paths = request.paths if isinstance(request, ListFiles | DescribeFiles) else [request.file.name]
     names = ", ".join(str(parse_location(os.fsdecode(path))) for path in paths)
     return f"{type(request).__name__} of {names}"
 

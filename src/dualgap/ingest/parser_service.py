@@ -12,10 +12,19 @@ from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.files.listing import list_files, require_unmoved, select_distinct_files
 from dualgap.files.locations import format_location, parse_location
 from dualgap.formats.tables.hashing_kernels import load_hashing_kernels
-from dualgap.ingest.parser_pool import HEADER, DescribeFiles, ListFiles, ParseFile, SampleFile
+from dualgap.ingest.parser_pool import (
+    HEADER,
+    DescribeFiles,
+    HashFile,
+    ListFiles,
+    ParseFile,
+    ParserRequest,
+    SampleFile,
+)
 from dualgap.ingest.source_files import (
     describe_file,
     encode_file,
+    hash_chunks,
     inspect_file,
     sample_file,
 )
@@ -28,7 +37,7 @@ from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import encode_error
 
 # The caller's working directory, and its request.
-_DECODER = msgspec.msgpack.Decoder(tuple[bytes, ListFiles | DescribeFiles | SampleFile | ParseFile])
+_DECODER = msgspec.msgpack.Decoder(tuple[bytes, ParserRequest])
 OUTPUT_BUFFER_BYTES = 2**20
 _last_dictionary = EMPTY_DICTIONARY
 
@@ -72,9 +81,7 @@ def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
         yield ERROR, encode_error(error)
 
 
-def _compute_replies(
-    request: ListFiles | DescribeFiles | SampleFile | ParseFile,
-) -> Iterator[object]:
+def _compute_replies(request: ParserRequest) -> Iterator[object]:
     global _last_dictionary
     match request:
         case ListFiles(paths):
@@ -90,11 +97,20 @@ def _compute_replies(
                 if file.compute_key() in expired_keys:
                     yield file, None
                 elif file not in skipped_files:
-                    yield file, describe_file(path, str(path), options, thread_count)
+                    yield (
+                        file,
+                        describe_file(
+                            path, str(path), options, thread_count, request.defers_chunks
+                        ),
+                    )
                 if name in expected:
                     require_unmoved(path, expected[name])
                 elif inspect_file(path, file.name) != file:
                     raise InvalidInputError(f"{path} was modified during the import")
+        case HashFile(file, start, stop, thread_count):
+            yield hash_chunks(parse_location(file.name), range(start, stop), thread_count)
+            if inspect_file(path := parse_location(file.name), file.name) != file:
+                raise InvalidInputError(f"{path} was modified during the import")
         case SampleFile(file, options, start, row_count):
             yield sample_file(parse_location(file.name), options, start, row_count)
         case ParseFile(file, options, plan, content, thread_count, part_index):

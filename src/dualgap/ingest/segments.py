@@ -59,7 +59,7 @@ def encode_segments(
     byte_count, sketch = 0, None
     for run in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
         run_byte_count = sum(len(content) for content, _, _ in run.blocks)
-        if sketch and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
+        if sketch and members and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
             yield _pack_segment(members, digests, sketch)
             members, digests, byte_count = [], [], 0
         members.append(run)
@@ -67,7 +67,10 @@ def encode_segments(
         stops = accumulate(row_count for _, row_count, _ in run.blocks)
         digests += map(partial(merge_digests, sketch.digest if sketch else 0), run.digests, stops)
         sketch = merge_sketches(sketch, run.sketch) if sketch else run.sketch
-    if sketch:
+        if byte_count + run_byte_count > MAX_SEGMENT_BYTES:  # The next run is unlikely to fit.
+            yield _pack_segment(members, digests, sketch)
+            members, digests, byte_count = [], [], 0
+    if sketch and members:
         yield _pack_segment(members, digests, sketch)
 
 

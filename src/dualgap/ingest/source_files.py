@@ -1,6 +1,7 @@
 """Identifies and encodes the files of an import."""
 
 import logging
+import math
 import os
 import sys
 from collections.abc import Iterator
@@ -34,6 +35,7 @@ from dualgap.rows.sparse_rows import EMPTY_ROWS
 from dualgap.runtime.parallel import run_in_order
 from dualgap.schema.specification import (
     DEFAULT_VECTOR_COLUMN,
+    FIRST_TYPED_VERSION,
     FeatureSpecification,
     ReadOptions,
     require_same_specification,
@@ -68,26 +70,28 @@ def inspect_file(path: Location, name: str) -> SourceFile:
 
 
 def describe_file(
-    path: Location, name: str, options: ReadOptions, thread_count: int = 1
+    path: Location,
+    name: str,
+    options: ReadOptions,
+    thread_count: int = 1,
+    defers_chunks: bool = False,
 ) -> SourceDescription:
     """The digest covers row_parameters, because other values of them give other rows.
 
     Threads read the file, because a virtual machine can take 3 s per GB to fill its page cache.
+    A large table's digest is that of the digests of its chunks, which several workers can read.
+    Other files keep the sequential digest, because earlier releases may have stored them.
     """
-
-    def read_chunk(offset: int) -> bytes:
-        with path.open("rb") as file:
-            file.seek(offset)
-            return file.read(min(HASH_CHUNK_BYTES, offsets.stop - offset))
-
     revision = read_revision(path)
     properties = describe_source(path, options)
     specification, row_count, feature_count, parameters, alternatives = properties[:5]
     others = [other for other in alternatives if other != parameters]
     hashers = list(map(_create_content_hasher, [parameters, *others]))
     with translate_errors(path), path.open("rb") as file:
-        offsets = range(0, file.seek(0, os.SEEK_END), HASH_CHUNK_BYTES)
-        tasks = (partial(read_chunk, offset) for offset in offsets)
+        chunks = range(math.ceil(file.seek(0, os.SEEK_END) / HASH_CHUNK_BYTES))
+        is_typed = specification.hashing and specification.hashing.version >= FIRST_TYPED_VERSION
+        is_chunked = bool(is_typed) and len(chunks) > 1
+        tasks = (partial(_read_chunk, path, index) for index in chunks if not is_chunked)
         for chunk in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
             for hasher in hashers:
                 hasher.update(chunk)
@@ -103,7 +107,7 @@ def describe_file(
             properties.label_ranges,
             properties.vector_sizes,
         )
-    return SourceDescription(
+    description = SourceDescription(
         name,
         digest,
         specification,
@@ -113,7 +117,26 @@ def describe_file(
         choice,
         properties.absent_columns,
         properties.part_bounds,
+        len(chunks) if is_chunked else 0,
     )
+    if is_chunked and not defers_chunks:
+        return description.add_chunk_digests(hash_chunks(path, chunks, thread_count))
+    return description
+
+
+def hash_chunks(path: Location, indices: range, thread_count: int) -> bytes:
+    def hash_chunk(index: int) -> bytes:
+        return xxhash.xxh3_128_digest(_read_chunk(path, index))
+
+    with translate_errors(path):
+        tasks = (partial(hash_chunk, index) for index in indices)
+        return b"".join(run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)))
+
+
+def _read_chunk(path: Location, index: int) -> bytes:
+    with path.open("rb") as file:
+        byte_count = file.seek(0, os.SEEK_END) - file.seek(index * HASH_CHUNK_BYTES)
+        return file.read(max(0, min(HASH_CHUNK_BYTES, byte_count)))
 
 
 def _list_default_fields(

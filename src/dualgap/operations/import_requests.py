@@ -45,9 +45,21 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
 
 
 class DescribeWorkerFiles(Request[list[SourceDescription] | None], frozen=True):
+    """With defers_chunks, HashWorkerFile completes the descriptions that have unhashed chunks."""
+
     operation_id: str
     files: list[SourceFile]
     options: ReadOptions
+    defers_chunks: bool = False
+
+
+class HashWorkerFile(Request[bytes | None], frozen=True):
+    """Return the digests of the chunks from start to stop."""
+
+    operation_id: str
+    file: SourceFile
+    start: int
+    stop: int
 
 
 class SampleWorkerFile(Request[SampleCounts | None], frozen=True):

@@ -18,11 +18,12 @@ from dualgap.errors import (
 from dualgap.files.locations import Location, format_location, parse_location
 from dualgap.ingest.file_parts import FilePart, write_file, write_replies
 from dualgap.ingest.import_planning import SourceDescription, SourceFile
-from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParserPool, SampleFile
+from dualgap.ingest.parser_pool import DescribeFiles, HashFile, ParseFile, ParserPool, SampleFile
 from dualgap.node.context import NodeContext
 from dualgap.operations.import_requests import (
     DescribeWorkerFiles,
     FileListing,
+    HashWorkerFile,
     ImportWorkerFile,
     ImportWorkerPart,
     ListWorkerFiles,
@@ -63,9 +64,10 @@ class ImportDirectory:
         paths = await run_blocking(lambda: [self._locate_path(x.name) for x in request.files])
         names = [os.fsencode(format_location(path)) for path in paths]
         with self._use_pool() as pool:
-            replies = await pool.collect_replies(
-                DescribeFiles(names, request.options, self._count_threads())
+            description_request = DescribeFiles(
+                names, request.options, self._count_threads(), defers_chunks=request.defers_chunks
             )
+            replies = await pool.collect_replies(description_request)
         descriptions = []
         for path, listed, (file, description) in zip(paths, request.files, replies, strict=True):
             if file.fingerprint != listed.fingerprint:
@@ -73,6 +75,13 @@ class ImportDirectory:
             assert description is not None
             descriptions.append(replace(description, name=listed.name))
         return descriptions
+
+    async def hash_file(self, request: HashWorkerFile) -> bytes:
+        file = self._locate_file(request.file)
+        with self._use_pool() as pool:
+            hashing = HashFile(file, request.start, request.stop, self._count_threads())
+            (digests,) = await pool.collect_replies(hashing)
+        return digests
 
     async def sample_file(self, request: SampleWorkerFile) -> SampleCounts:
         file = self._locate_file(request.file)

@@ -17,6 +17,7 @@ from dualgap.operations.block_groups import RETRY_TIMEOUT
 from dualgap.operations.evaluation_tasks import evaluate_blocks
 from dualgap.operations.import_requests import (
     DescribeWorkerFiles,
+    HashWorkerFile,
     ImportWorkerFile,
     ImportWorkerPart,
     ListWorkerFiles,
@@ -67,6 +68,7 @@ def add_operation_handlers(
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
         DescribeWorkerFiles: files.describe_files,
+        HashWorkerFile: files.hash_file,
         SampleWorkerFile: files.sample_file,
         ImportWorkerFile: files.import_file,
         ImportWorkerPart: files.import_part,

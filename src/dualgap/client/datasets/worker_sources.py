@@ -1,15 +1,15 @@
 """Sources that workers read from their own disks. No row passes through the client."""
 
-import asyncio
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Iterator, Mapping, Sequence
 from functools import partial
-from typing import Any
+from itertools import pairwise, starmap
 
 from msgspec.structs import replace
 
 from dualgap.client.datasets.sources import Listing, Source
+from dualgap.client.datasets.worker_scheduler import MAX_OPEN_FILES, WorkerScheduler
 from dualgap.client.session.connection import Connection
 from dualgap.errors import UnavailableError
 from dualgap.files.locations import AnyLocation, format_location, sort_naturally
@@ -19,6 +19,7 @@ from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.operations.import_requests import (
     DescribeWorkerFiles,
     FileListing,
+    HashWorkerFile,
     ImportWorkerFile,
     ImportWorkerPart,
     ListedFile,
@@ -32,10 +33,7 @@ from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.runtime.concurrency import gather_results
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.schema.specification import ReadOptions
-from dualgap.transport.calls import Request
 
-# Per worker, which parses as many of them at once as its cores allow.
-MAX_OPEN_FILES = 16
 MAX_BATCH_FILE_COUNT, MAX_SMALL_FILE_BYTES = 64, 2**20
 ABSENT_WORKER_REMEDY = "drain the worker to import without its files"
 
@@ -46,10 +44,8 @@ class WorkerFiles:
     def __init__(self, connection: Connection, paths: Sequence[AnyLocation]) -> None:
         self._connection = connection
         self._paths = tuple(map(format_location, paths))
-        self._semaphores = defaultdict[str, asyncio.Semaphore](
-            lambda: asyncio.Semaphore(MAX_OPEN_FILES)
-        )
-        self._part_counts = Counter[str]()
+        self._scheduler = WorkerScheduler(connection)
+        self._run_operation = self._scheduler.run_on_first_worker
         self._options: ReadOptions | None = None
         self._descriptions: dict[SourceFile, SourceDescription] = {}
 
@@ -71,12 +67,17 @@ class WorkerFiles:
             self._options, self._descriptions = options, {}
 
         async def describe_files(batch: list[ListedFile]) -> None:
-            files = [listed.file for listed in batch]
-            request = DescribeWorkerFiles(create_operation_id(), files, options)
-            replies = await self._run_operation(locations[batch[0]], request)
-            self._descriptions.update(zip(files, replies, strict=True))
+            files, workers = [listed.file for listed in batch], locations[batch[0]]
+            # One worker's link would take longer for a file than all workers take to import it.
+            piece_count = round(len(workers) * files[0].byte_count / max(1, new_byte_count))
+            request = DescribeWorkerFiles(create_operation_id(), files, options, piece_count > 1)
+            for file, reply in zip(files, await self._run_operation(workers, request), strict=True):
+                if reply.unhashed_chunk_count:
+                    reply = await self._hash_chunks(file, workers, reply, piece_count)
+                self._descriptions[file] = reply
 
         new = {key: item for key, item in locations.items() if key.file not in self._descriptions}
+        new_byte_count = sum(listed.file.byte_count for listed in new)
         await gather_results(map(describe_files, _batch_files(new)))
         copies = defaultdict(list)
         for listed in locations:
@@ -91,10 +92,12 @@ class WorkerFiles:
             file = group[0].file
 
             async def count_sample(start: int, row_count: int) -> SampleCounts:
-                request = SampleWorkerFile(
-                    create_operation_id(), file, unified_options, start, row_count
-                )
-                counts: SampleCounts = await self._run_operation(locations[group[0]], request)
+                def create_request() -> SampleWorkerFile:
+                    operation_id = create_operation_id()
+                    return SampleWorkerFile(operation_id, file, unified_options, start, row_count)
+
+                readers = [(locations[group[0]], create_request)]
+                counts: SampleCounts = await self._scheduler.run_on_any_worker("sample", readers)
                 return counts
 
             async def write_partition(plan: PartitionPlan, _: Dictionary) -> Partition:
@@ -121,37 +124,42 @@ class WorkerFiles:
         sources = list(map(create_source, groups, descriptions))
         return Listing(sources, named_paths, empty_paths, expired)
 
+    async def _hash_chunks(
+        self,
+        file: SourceFile,
+        workers: list[NodeStatus],
+        description: SourceDescription,
+        piece_count: int,
+    ) -> SourceDescription:
+        def hash_piece(start: int, stop: int) -> Awaitable[bytes]:
+            def create_request() -> HashWorkerFile:
+                return HashWorkerFile(create_operation_id(), file, start, stop)
+
+            return self._scheduler.run_on_any_worker("hash", [(workers, create_request)])
+
+        count = description.unhashed_chunk_count
+        bounds = sorted({count * index // piece_count for index in range(piece_count + 1)})
+        digests = await gather_results(starmap(hash_piece, pairwise(bounds)))
+        return description.add_chunk_digests(b"".join(digests))
+
     async def _write_parts(
         self,
         copies: Sequence[tuple[SourceFile, list[NodeStatus]]],
         options: ReadOptions,
         plan: PartitionPlan,
     ) -> Partition:
-        """Give each part to the worker with the fewest, among those that have the file."""
-        readers = [(file, workers, worker) for file, workers in copies for worker in workers]
-        fraction = plan.traffic_fraction / min(len(readers), plan.source.part_count)
-        part_plan, counts = replace(plan, traffic_fraction=fraction), self._part_counts
+        reader_count = sum(len(workers) for _, workers in copies)
+        fraction = plan.traffic_fraction / min(reader_count, plan.source.part_count)
+        part_plan = replace(plan, traffic_fraction=fraction)
 
-        async def write_part(index: int) -> FilePart:
-            file, workers, worker = min(readers, key=lambda item: counts[item[2].node_id])
-            counts[worker.node_id] += 1
-            request = ImportWorkerPart(create_operation_id(), file, options, part_plan, index)
-            others = (other for other in workers if other is not worker)
-            part: FilePart = await self._run_operation([worker, *others], request)
-            return part
+        def create_request(file: SourceFile, index: int) -> ImportWorkerPart:
+            return ImportWorkerPart(create_operation_id(), file, options, part_plan, index)
+
+        def write_part(index: int) -> Awaitable[FilePart]:
+            readers = [(workers, partial(create_request, file, index)) for file, workers in copies]
+            return self._scheduler.run_on_any_worker("part", readers)
 
         return await write_file(self._connection.blobs, plan, write_part)
-
-    async def _run_operation(
-        self,
-        workers: list[NodeStatus],
-        request: Request[Any],
-    ) -> Any:
-        connection = self._connection
-        async with self._semaphores[workers[0].node_id]:
-            return await run_operation(
-                connection.network, workers, request, connection.retry_timeout
-            )
 
 
 def _assign_workers(
