@@ -163,7 +163,7 @@ def test_cache_evicts_parents_and_the_least_recently_used_sets():
     assert 100_000 < cache.byte_count <= cache.capacity
 
 
-@pytest.mark.parametrize("limit", [1, 128, 129, 2**15, 2**31, 2**63 - 1])
+@pytest.mark.parametrize("limit", [1, 7, 8, 9, 128, 129, 2**15, 2**31, 2**63 - 1])
 def test_narrow_integers_keep_every_value(limit):
     generator = np.random.default_rng(0)
     values = generator.integers(-limit, limit, 999, endpoint=True)
@@ -183,8 +183,8 @@ def test_scale_codes_keep_every_bit_and_are_short_for_rounded_scales():
     proximal = ProximalParameters(rho_scale=0.3, rho_exponent=0.5, weight_resolution=0.1)
     table = create_constants(proximal, narrow_integers(encode_scales(scales)))[SHORT_CODE_COUNT:]
     assert table["square_sum"].tolist() == scales[0].tolist()
-    strengths = [compute_column(proximal, *column).strength for column in scales.T]
-    assert table["strength"].tolist() == strengths
+    inverses = [1 / compute_column(proximal, *column).strength for column in scales.T]
+    assert table["inverse_strength"].tolist() == inverses
     rounded = np.array([[2.0**-12, 1.0, 11.0, 12.0, 1.875 * 2**18], np.ones(5)], np.float32)
     codes = narrow_integers(encode_scales(rounded))
     assert len(codes.large) == 0 and codes.small.all()

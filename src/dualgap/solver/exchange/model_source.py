@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.exchange.narrow_integers import SelectableIntegers, narrow_integers
+from dualgap.solver.exchange.narrow_integers import SelectableIntegers
 from dualgap.solver.exchange.scale_codes import (
     create_constants,
     encode_scales,
@@ -35,8 +35,9 @@ class _Columns:
     """The part of a source that lasts for a job."""
 
     def __init__(self, columns: ShardColumns) -> None:
-        self.index, codes = ColumnIndex(columns.positions), encode_scales(columns.scales)
-        self.codes, self.selectable_codes = narrow_integers(codes), SelectableIntegers(codes)
+        self.index = ColumnIndex(columns.positions)
+        self.selectable_codes = SelectableIntegers(encode_scales(columns.scales))
+        self.codes = self.selectable_codes.values
 
 
 class ModelSource:

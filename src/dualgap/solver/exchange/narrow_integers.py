@@ -9,11 +9,15 @@ from numpy.typing import NDArray
 from dualgap.rows.byte_planes import compress_bytes, decompress_bytes
 from dualgap.runtime.intrinsics import count_ones
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Buffer, Indices, Integers
+from dualgap.solver.kernels.arrays import Buffer, Bytes, Indices, Integers
 from dualgap.solver.kernels.codecs import decode_integers, encode_integers
 
 ESCAPE = -128
 SignedBytes = NDArray[np.int8]
+# A nibble for each value, the bytes of those beyond +-7, and the large integers. If more than this
+# fraction is beyond, the bytes have all values, and there is no nibble.
+_Encoded = tuple[memoryview, memoryview, memoryview]
+_MAX_OTHER_FRACTION = 0.25
 
 
 class NarrowIntegers(NamedTuple):
@@ -35,8 +39,13 @@ class NarrowIntegers(NamedTuple):
         return values
 
     def encode_values(self) -> bytes:
+        """zstd takes three times as long for bytes of small values, in which it finds matches."""
+        nibbles, others = _pack_nibbles(self.small)
+        if len(others) > _MAX_OTHER_FRACTION * len(self.small):
+            nibbles, others = nibbles[:0], self.small
+        parts = [compress_bytes(part.view(np.uint8)) for part in (nibbles, others)]
         large = encode_integers(self.large) if len(self.large) else b""
-        return msgspec.msgpack.encode([compress_bytes(self.small.view(np.uint8)), large])
+        return msgspec.msgpack.encode([*parts, large])
 
 
 def narrow_integers(values: Integers) -> NarrowIntegers:
@@ -45,10 +54,13 @@ def narrow_integers(values: Integers) -> NarrowIntegers:
 
 
 def decode_narrow_integers(payload: Buffer, count: int) -> NarrowIntegers:
-    parts = msgspec.msgpack.decode(payload, type=tuple[memoryview, memoryview])
-    small = decompress_bytes(parts[0]).view(np.int8).copy()
-    large = decode_integers(parts[1]) if parts[1] else np.zeros(0, np.int64)
-    if len(small) != count or len(large) != np.count_nonzero(small == ESCAPE):
+    parts = msgspec.msgpack.decode(payload, type=_Encoded)
+    nibbles, small = decompress_bytes(parts[0]), decompress_bytes(parts[1]).view(np.int8).copy()
+    large = decode_integers(parts[2]) if parts[2] else np.zeros(0, np.int64)
+    has_escapes = len(large) == np.count_nonzero(small == ESCAPE)
+    if len(nibbles) == (count + 1) // 2:
+        small = _unpack_nibbles(nibbles, np.append(small, np.int8(0)))[:count]
+    if len(small) != count or not has_escapes:
         raise ValueError(f"{len(small)} bytes and {len(large)} integers are not {count} values")
     return NarrowIntegers(small, _shorten_type(large))
 
@@ -59,6 +71,7 @@ class SelectableIntegers:
     def __init__(self, values: Integers) -> None:
         small, self._large = narrow_integers(values)
         self._small = np.append(small, np.int8(0))
+        self.values = NarrowIntegers(self._small[:-1], self._large)
         self._words = _index_escapes(self._small)
 
     def select_values(self, indices: Indices) -> NarrowIntegers:
@@ -76,6 +89,44 @@ def _clip_values(values: Integers) -> SignedBytes:
     small = np.empty(len(values), np.int8)
     for index in range(len(values)):
         small[index] = values[index] if np.uint64(values[index] - ESCAPE) < 256 else ESCAPE
+    return small
+
+
+@compile_kernel()
+def _pack_nibbles(small: SignedBytes) -> tuple[Bytes, SignedBytes]:
+    """A nibble is its value plus 8, or 0 for each element of the second result."""
+    codes, others = np.full(len(small) + 1, 8, np.uint8), np.empty(len(small) + 1, np.int8)
+    for index in range(len(small)):
+        code = np.uint8(small[index] + 8)
+        codes[index] = code if code < 16 else 0
+    count = np.uint64(0)
+    for index in range(len(small)):
+        others[count] = small[index]
+        count += np.uint64(codes[index] == 0)
+    nibbles = np.empty((len(small) + 1) // 2, np.uint8)
+    for index in range(len(nibbles)):
+        nibbles[index] = codes[2 * index] | codes[2 * index + 1] << 4
+    return nibbles, others[:count]
+
+
+@compile_kernel()
+def _unpack_nibbles(nibbles: Bytes, others: SignedBytes) -> SignedBytes:
+    """others has a spare element."""
+    small, other_count = np.empty(2 * len(nibbles), np.int8), 0
+    for index in range(len(nibbles)):
+        small[2 * index], small[2 * index + 1] = (
+            (nibbles[index] & 15) - 8,
+            (nibbles[index] >> 4) - 8,
+        )
+    for index in range(len(small)):
+        other_count += small[index] == -8
+    if other_count != len(others) - 1:
+        raise ValueError("the bytes do not match the nibbles that are 0")
+    count = 0
+    for index in range(len(small) * (other_count > 0)):
+        is_other = small[index] == -8
+        small[index] += others[np.uint64(count)] + 8 & -np.int64(is_other)
+        count += is_other
     return small
 
 

@@ -11,15 +11,17 @@ import numpy as np
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.exchange.narrow_integers import ESCAPE, NarrowIntegers, SignedBytes
 from dualgap.solver.kernels.arrays import Floats, Integers, Records, Singles
-from dualgap.solver.method.columns import compute_column, convert_to_grid
+from dualgap.solver.method.columns import compute_column
 from dualgap.solver.parameters import ProximalParameters
 
-# The fields of Column, with S_j, and with l1 / strength as the threshold.
-_FIELDS = "square_sum strength threshold momentum gain_factor weight_spacing drift_spacing"
+# The fields of Column, with S_j, l1 / strength as the threshold, and two reciprocals.
+_FIELDS = """square_sum inverse_strength threshold momentum gain_factor weight_spacing
+    inverse_spacing drift_spacing"""
 CONSTANTS_TYPE = np.dtype([(name, "f8") for name in _FIELDS.split()], align=True)
 # From its lowest bit on, a code has the 11 high bits of S_j, the exponent of M_j, the other 20 bits
 # of S_j, and the mantissa of M_j. The bias is the high bits of 12, the middle of the short codes.
 _ONE_EXPONENT, _BIAS = 127, 0x414
+_MAX_PREDICTED_INDEX = 2.0**61
 SHORT_CODE_COUNT = 256
 _SHORT_CODES = np.arange(SHORT_CODE_COUNT) + ESCAPE
 
@@ -72,7 +74,7 @@ def create_constants(proximal: ProximalParameters, codes: NarrowIntegers) -> Rec
 @compile_inline_kernel
 def find_constants(code: Any, escape_count: int) -> tuple[Any, int]:
     """Return the row for the byte that follows escape_count escapes, and the next such count."""
-    row = SHORT_CODE_COUNT + escape_count if code == ESCAPE else code - ESCAPE
+    row = code - ESCAPE + (SHORT_CODE_COUNT + escape_count & -np.int64(code == ESCAPE))
     return np.uint64(row), escape_count + (code == ESCAPE)
 
 
@@ -83,12 +85,13 @@ def _fill_constants(proximal: ProximalParameters, codes: Integers, table: Record
         square = np.uint32((bits & 0x7FF) << 20 | bits >> 19 & 0xFFFFF).view(np.float32)
         mean = np.uint32((bits >> 11 & 0xFF ^ _ONE_EXPONENT) << 23 | bits >> 39).view(np.float32)
         row.square_sum, column = square, compute_column(proximal, float(square), float(mean))
-        row.strength, row.momentum = column.strength, column.momentum
-        row.threshold = column.l1 / column.strength if column.l1 else 0.0
-        row.gain_factor, row.weight_spacing = column.gain_factor, column.weight_spacing
+        exists = codes[index] != 0  # Otherwise these give a record of zeros.
+        row.inverse_strength = inverse = 1 / column.strength if exists else 0.0
+        row.threshold = column.l1 * inverse if column.l1 else 0.0
+        row.weight_spacing = exists * column.weight_spacing
+        row.inverse_spacing = exists / column.weight_spacing
+        row.momentum, row.gain_factor = column.momentum, column.gain_factor
         row.drift_spacing = column.drift_spacing
-        if codes[index] == 0:  # These give a record of zeros.
-            row.strength, row.threshold, row.weight_spacing = np.inf, 0.0, 0.0
 
 
 @compile_kernel()
@@ -102,11 +105,10 @@ def compute_grid_weights(table: Records, codes: SignedBytes, indices: Integers) 
 
 @compile_kernel()
 def find_grid_indices(table: Records, codes: SignedBytes, weights: Floats) -> Integers:
-    """Return the index of the nearest grid point, which is 0 without a column."""
-    spacings, indices, escape_count = np.empty(len(codes)), np.empty(len(codes), np.int64), 0
+    """Return the index of the nearest grid point, or 0 without a column or beyond the grid."""
+    indices, escape_count = np.empty(len(codes), np.int64), 0
     for index in range(len(codes)):
         row, escape_count = find_constants(codes[index], escape_count)
-        spacings[index] = table[row].weight_spacing
-    for index in range(len(codes)):
-        indices[index] = convert_to_grid(weights[index], spacings[index]) * (codes[index] != 0)
+        point = weights[index] * table[row].inverse_spacing
+        indices[index] = np.rint(point) if abs(point) < _MAX_PREDICTED_INDEX else 0.0
     return indices

@@ -3,25 +3,35 @@
 import numpy as np
 
 from dualgap.errors import UnknownFeatureSetError
+from dualgap.runtime.intrinsics import count_ones
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.exchange.feature_sets import Announcement, compute_set_digest, decode_positions
-from dualgap.solver.kernels.arrays import Indices
+from dualgap.solver.kernels.arrays import Indices, Integers
 from dualgap.solver.kernels.codecs import accumulate_values, decode_indices
-from dualgap.solver.kernels.threads import ONE_THREAD
-from dualgap.solver.local.numbering import (
-    EMPTY_NUMBERING,
-    Numbering,
-    NumberingBuilder,
-    find_feature_ranks,
-)
+from dualgap.solver.local.numbering import Numbering, create_hash_table, find_feature_ranks
 from dualgap.storage.digests import Digest, compute_digest
 
 _OBJECT_BYTE_COUNT = 1024
+# A hash table takes about this many words, and its lookups are not sequential.
+_MAX_WORDS_PER_FEATURE = 4
 
 
 def create_numbering(features: Indices) -> Numbering:
-    builder = NumberingBuilder(EMPTY_NUMBERING, int(features.max(initial=0)) + 1, ONE_THREAD)
-    builder.add_features(features)
-    return builder.create_numbering()
+    """features are distinct, and ascend."""
+    word_count = int(features[-1]) // 32 + 2 if len(features) else 1
+    if word_count > _MAX_WORDS_PER_FEATURE * len(features) + 1:
+        return create_hash_table(features)
+    return Numbering(_create_bitmap(features, word_count), len(features))
+
+
+@compile_kernel()
+def _create_bitmap(features: Indices, word_count: int) -> Integers:
+    words, rank = np.zeros(word_count, np.int64), 0
+    for feature in features:
+        words[feature >> 5] |= 1 << (feature & 31)
+    for index in range(word_count):
+        words[index], rank = rank << 32 | words[index], rank + count_ones(words[index])
+    return words
 
 
 class ColumnIndex:

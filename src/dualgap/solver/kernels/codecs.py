@@ -42,11 +42,20 @@ def count_integers(buffer: Buffer) -> int:
 
 def encode_indices(indices: Indices) -> bytes:
     """Encode ascending indices by their differences."""
-    return encode_integers(np.diff(indices, prepend=np.zeros(1, np.int64)).view(np.int64))
+    return encode_integers(_subtract_neighbors(np.require(indices, np.uint32, ["C", "W"])))
 
 
 def decode_indices(buffer: Buffer) -> Indices:
     return accumulate_values(decode_integers(buffer).astype(np.uint32))
+
+
+@compile_kernel()
+def _subtract_neighbors(values: Indices) -> Integers:
+    differences = np.empty(len(values), np.int64)
+    differences[:1] = values[:1]
+    for index in range(1, len(values)):
+        differences[index] = np.int64(values[index]) - np.int64(values[index - 1])
+    return differences
 
 
 @compile_kernel()

@@ -292,10 +292,13 @@ def _move_private_changes(
 @compile_kernel(_nrt=False)
 def _shift_drifts(constants: Records, shifts: Floats, indices: Integers) -> None:
     for item, column in enumerate(constants):
-        indices[item] += convert_to_grid(shifts[item] / column.strength, column.drift_spacing)
+        indices[item] += convert_to_grid(
+            shifts[item] * column.inverse_strength, column.drift_spacing
+        )
 
 
-@compile_kernel(_nrt=False)
+# Without NaN, min and max are single instructions.
+@compile_kernel(_nrt=False, fastmath={"nnan", "nsz"})
 def _set_records(
     values: _ColumnValues, locations: Locations, sums: _OwnSums, records: SparseRecords
 ) -> bool:
@@ -318,7 +321,7 @@ def _set_records(
         weight = values.weight_indices[item] * column.weight_spacing
         change = changes[item] if len(changes) else 0.0
         gain, threshold = (
-            min(MAX_SINGLE, sigma / column.strength),
+            min(MAX_SINGLE, sigma * column.inverse_strength),
             min(MAX_SINGLE, column.threshold),
         )
         slope = values.drift_indices[item] * column.drift_spacing - column.momentum * gain * change
