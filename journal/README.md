@@ -127,7 +127,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [peers.md](peers.md) | One machine, against other solvers | Record |
 | [scale.md](scale.md) | Hundreds of machines, with the solver of 0.1.0 | Record |
 | [worker-load.md](worker-load.md) | One worker's load on the row engine, and the ranked bottlenecks of a refresh | Current |
-| [target-size.md](target-size.md) | The main job at the target size: each step beside its limit, its tail, and what the machines did |
+| [target-size.md](target-size.md) | The main job at the target size: each step beside its limit, its tail, and what the machines did | Current |
 | [proxy-baselines.md](proxy-baselines.md) | The baselines of the two one-machine proxies, and how faults are scheduled | Current |
 | [raw-log-generator.md](raw-log-generator.md) | Raw hourly logs, and the benchmark of the main job | Current |
 | [performance-0.1.0.md](performance-0.1.0.md) | Performance of 0.1.0 | Record |

@@ -9,3 +9,63 @@
 3. What do the import, the planning and the readers cost with 1,344 partitions?
 
 Each depends on the full model and on all links at once, so no smaller cluster answers it. A cluster of 15 small machines first checks the deployment scripts.
+
+## Method
+
+`benchmarks.retrain target` on 203 virtual machines (AMD EPYC, shared hosts, no TLS): 64 workers with 8 cores and 32 GB, 128 servers with 2 cores and 8 GB, three coordinators and five metadata nodes.
+Each had 24 GB of free disk, not 32. The cold start's raw files are deleted after their import. Traffic passes a tunnel that uses the machine's cores; it is most of the column `System`. Kernels were compiled for AVX2.
+Nodes logged at the level debug, and `benchmarks.retrain.timeline` made the tables from those logs and from each machine's counters, sampled five times a second.
+Three workers are stopped for four fifths of the time, selected again every 30 s. In a trial such a worker was about seven times slower, not five, because its cores also wake slowly.
+
+**The limit** is that of [roofline.py](../benchmarks/retrain/roofline.py). It is counted from kernel prototypes and measured links, not from the product:
+
+| Phase | Counted as | Cold | Refresh |
+|---|---|---|---|
+| Import | The larger of 1,700 core-ns per row on 512 cores, and 3 x 57 bytes per row through 128 links of 130 MB/s | 86 s | 0.9 s, if all workers could read the hour's 8 files |
+| Train | Per round, 270 core-ns per row, 39 per touched feature and 40 per feature, plus 68 GB through those links. 7 rounds and the statistics; one round | 77 s | 10.0 s |
+| Readers | 1 byte per weight for each of 100 readers, through those links | 6.4 s | 6.4 s, or less for changes |
+| **Total** | | **170 s** | **17.3 s** |
+
+## Run 1: the engine of 9c1aceed
+
+One run, with 8 readers instead of 100, and 100 clients that poll the version. It took 359 core-hours, of which 90 were spent starting the machines and copying the installation.
+
+**The cold start certified in 862 s, 5.1 times the limit**: import 169 s, 9 rounds in 663 s, and readers 31 s. The gap was 9.35e-5, with 1,069,390,952 features. It was not audited.
+The refresh was stopped 190 s after its submission, in the step of its first pass.
+
+Times are seconds from the step's start. The shares are those of the machines' core time until 90% had finished. `Serial` is idle while the node computes on other cores, and `Waiting` is idle for other machines.
+No step spent over 3% on the disk, or over 7% in injected faults. The last machine's core-seconds are relative to the median machine's.
+
+| Step | 50% | 90% | Last | Computing | System | Network | Serial | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|
+| Import, from 9.7 s on | 89 | 111 | 155 | 34% | 19% | 34% | 0% | 9% | A slower machine: 1.5x the core-seconds for 1.1x the bytes |
+| Statistics: workers | 31 | 44 | 74 | 49% | 8% | 6% | 9% | 25% | The injected slowdown |
+| Statistics: servers' step | 6.8 | 8.0 | 8.9 | 22% | 45% | 32% | 0% | 0% | A slower machine. Each moved 1.5 GB |
+| First pass: workers | 42 | 58 | 88 | 35% | 9% | 14% | 9% | 28% | The injected slowdown |
+| A later pass, round 5: workers | 19 | 30 | 36 | 41% | 8% | 3% | 10% | 34% | It was mostly idle. In the other five later passes, four times the injected slowdown |
+| Round 5: servers' step | 3.1 | 4.2 | 4.6 | 21% | 39% | 33% | 0% | 7% | A slower machine. Each moved 0.7 GB |
+| Round 7: backup tasks | 23 | 40 | 69 | 22% | 11% | 7% | 12% | 45% | The injected slowdown |
+| Last evaluation: workers | 9.2 | 15 | 23 | 41% | 8% | 4% | 9% | 34% | The injected slowdown; backup tasks extended it to 40 s |
+| Readers | 30 | 31 | 31 | 62% | 13% | 7% | 17% | 2% | No tail |
+| Refresh: import, on 8 workers | 4.4 | 4.8 | 4.8 | 58% | 15% | 17% | 0% | 9% | No tail |
+| Refresh: statistics | 16 | 28 | 70 | 29% | 8% | 1% | 36% | 21% | The injected slowdown |
+| Refresh: servers' step | 7.5 | 9.5 | 12 | 22% | 44% | 34% | 0% | 0% | A slower machine. Each moved 1.5 GB |
+| Refresh: first pass | 45 | 73 | 108 | 28% | 11% | 10% | 15% | 32% | A slower machine: 1.9x the core-seconds |
+
+| Request in the cold start | Count | Median, ms | Slowest 1%, ms |
+|---|---|---|---|
+| A version read over HTTP; none was refused | 85,804 | 38 | 437 |
+| A worker stores a blob | 147,710 | 308 | 2,260 |
+| A worker reads rows or duals | 340,786 | 182 | 2,610 |
+| A worker pushes a shard's update | 588,304 | 145 | 2,340 |
+
+What it showed, in the order of the time that each cost:
+
+1. **The tail is half of every round.** Only the pass obeys the time limit, so the leader waits while a slow worker decodes and encodes. Of 2,009 backup tasks, 1,923 were cancelled: each first decoded the whole model, for 10 to 15 s.
+2. **Work per feature**, as [the proxy](worker-load.md) predicted. A first pass pulls for 9 to 11 s and decodes for 14 to 19 s, beside a pass of 10 s (585 core-ns per row). The cold statistics take 1,350 core-ns per row.
+3. **Storing the shards** takes 3 to 4 s per pass, and 7 to 12 s after the statistics, also in a refresh. It is bound by the bytes.
+4. **The gap lags behind the model.** In round 6 it was 6.6e-3 while the rows' residual was 1.7e-4. The rest came from frequent columns, whose largest sum fell from 27,842 to 7,290 and 423 in three rounds, with `l2*n = 10`.
+5. The leader collects garbage on its event loop, which also serves the version reads.
+
+A worker peaked at 32.9 GB of resident memory including mapped rows, and a server at 2.4 GB. No process ran out of memory.
+Wrong guess: the proxy's estimate of 63 s for a refresh counted only the median worker's cores. The tail alone was longer.

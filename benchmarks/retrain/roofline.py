@@ -66,8 +66,8 @@ class Roofline:
         return self._create_cost(count * READ_NS_PER_FEATURE, count * READ_BYTES_PER_FEATURE, max)
 
     def _create_cost(self, nanoseconds: float, byte_count: float, combine_times) -> Cost:
-        link_count = min(self.preset.workers, self.preset.servers)
-        link_seconds = byte_count / (link_count * self.preset.link_megabytes * 1e6)
+        """Every byte passes a server's link. The workers' links together are faster."""
+        link_seconds = byte_count / (self.preset.servers * self.preset.link_megabytes * 1e6)
         return {
             "seconds": combine_times([nanoseconds * 1e-9 / self.core_count, link_seconds]),
             "core_seconds": nanoseconds * 1e-9,
