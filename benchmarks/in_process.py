@@ -28,11 +28,11 @@ from dualgap.solver.local.block_table import BlockSelection, PackedBlock, pack_r
 from dualgap.solver.local.pass_runner import Clock
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
-from dualgap.solver.method.column_sums import ColumnSums
 from dualgap.solver.method.frequent_columns import select_shard_features
 from dualgap.solver.parameters import ShardStep, StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import ShardState, continue_shard_state, create_shard_state
+from dualgap.solver.shard.transition import add_updates
 from dualgap.solver.steps import (
     SolverState,
     complete_step,
@@ -321,8 +321,8 @@ class InProcessJob:
         for index, (shard, total) in enumerate(zip(self._host_shards(), totals, strict=True)):
             for worker, result in results.items():
                 self._exchanges[worker, index].add_update(shard, total, result.updates[index])
-        pairs = [
-            (shard, shard.add_updates(total))
+        transitions = [
+            add_updates(shard, total, parameters.proximal)
             for shard, total in zip(base.shards, totals, strict=True)
         ]
         fraction = compute_absent_fraction(problem, parameters, reports)
@@ -330,24 +330,22 @@ class InProcessJob:
             {worker: result.report for worker, result in results.items()}
         )
 
-        def select_features(state: SolverState, shard: ShardState) -> bytes:
-            return select_shard_features(problem.layout, shard.index, state.frequent_features)
+        def select_features(state: SolverState, index: int) -> bytes:
+            return select_shard_features(problem.layout, index, state.frequent_features)
 
         shard_sums = [
-            shard.reduce_updates(
-                sums, parameters.proximal, fraction, pending, select_features(base.state, shard)
-            )
-            for shard, sums in pairs
+            transition.reduce_updates(fraction, pending, select_features(base.state, index))
+            for index, transition in enumerate(transitions)
         ]
         decision = decide_step(
             problem, base.state, parameters, reports, shard_sums, not self._pending, pending
         )
 
-        def apply_step(pair: tuple[ShardState, ColumnSums]) -> ShardState:
-            features = select_features(decision.state, pair[0])
-            return pair[0].apply_step(pair[1], parameters.proximal, decision.step, features)
+        def apply_step(index: int) -> ShardState:
+            features = select_features(decision.state, index)
+            return transitions[index].apply_step(decision.step, features)
 
-        shards = self._threads.map_items(apply_step, pairs)
+        shards = self._threads.map_items(apply_step, range(len(transitions)))
         state = complete_step(problem, decision, [shard.summary for shard in shards])
         self.feedback = replace(feedback, slope_terms=[shard.slope_terms for shard in shards])
         self._last_results = {} if parameters.is_statistics else dict(results)

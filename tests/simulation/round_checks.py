@@ -16,7 +16,8 @@ from dualgap.solver.controller import safeguard
 from dualgap.solver.kernels.codecs import decode_integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import BlockSelection, pack_rows
-from dualgap.solver.shard.state import continue_shard_state, create_shard_state, decode_shard_state
+from dualgap.solver.shard.encoding import decode_shard_state
+from dualgap.solver.shard.state import continue_shard_state, create_shard_state
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import create_solver_state
 from dualgap.storage.weights import WeightIndex, decode_weight_part

@@ -41,7 +41,7 @@ class Reference:
 
     def compute_dual_value(self, version, repair):
         """Return D of the repaired duals in extended precision, or 0 if that is larger."""
-        integers = np.array(self._get_feasible_duals(version), float)
+        integers = np.array(self._get_feasible_duals(version)[:3], float)
         factors = np.array(repair, np.longdouble) * (1, 1, -1) * self.job.problem.scales.dual_unit
         alpha, row_weights = factors @ integers, self.rows.weights.astype(np.longdouble)
         labels, unit_alpha = self.labels.astype(np.longdouble), alpha / row_weights
@@ -119,8 +119,8 @@ class Reference:
     def check_sums(self, version):
         """Assert that the duals are feasible, and that every limb is the sum of the rows' terms."""
         problem, scales = self.job.problem, self.job.problem.scales
-        duals, upper, lower = self._get_feasible_duals(version)
-        channels = np.array([duals, upper, lower, upper + lower], np.int64)
+        channels = np.array(self._get_feasible_duals(version), np.int64)
+        duals = channels[0]
 
         expected, entries = {}, self.matrix.tocsc()
         for column, feature in enumerate(self.features.tolist()):
@@ -154,18 +154,25 @@ class Reference:
             assert limbs[:8].tolist() == expected[:8]
 
     def _get_feasible_duals(self, version):
-        """Return the integer duals, their upper limits, and their negated lower limits or 0."""
+        """Return the duals, the limits for the truncated weights, and the weights, as integers."""
         duals = np.concatenate([version.duals[key] for key in self.job.data.blocks])
-        limits = self.rows.weights * self.job.problem.scales.limit_scale
+        upper, lower = self._compute_limits(self.rows.weights)
+        minimum = -upper if self.objective.loss == "squared" else -lower
+        assert ((minimum <= duals) & (duals <= upper)).all()
+        (mantissas, exponents), bits = np.frexp(self.rows.weights), self.job.problem.limit_bits
+        truncated = np.ldexp(np.floor(mantissas * 2.0**bits), exponents - bits)
+        return duals, *self._compute_limits(truncated), upper + lower
+
+    def _compute_limits(self, weights):
+        """Return the upper limits, and the negated lower limits or 0."""
+        limits = weights * self.job.problem.scales.limit_scale
         if self.objective.loss == "squared":
-            assert (abs(duals) <= np.floor(limits)).all()
-            return duals, np.floor(limits), np.zeros(len(limits))
+            return np.floor(limits), np.zeros(len(limits))
         exact_upper = limits * self.labels.astype(np.longdouble)
         reduced = limits * np.where(self.labels % 1, 1 - 2.0**-50, 1)
         upper, lower = np.floor(reduced * self.labels), np.floor(reduced * (1 - self.labels))
         assert ((upper <= exact_upper) & (lower <= limits - exact_upper)).all()
-        assert ((-lower <= duals) & (duals <= upper)).all()
-        return duals, upper, lower
+        return upper, lower
 
     def _compute_losses(self, margins, labels, smoothing):
         """Return the losses and their slopes. A softplus of width smoothing replaces a hinge."""

@@ -14,7 +14,6 @@ from dualgap.model.objective import LOSSES
 from dualgap.solver.controller.safeguard import Safeguard, observe_progress
 from dualgap.solver.feedback import create_feedback
 from dualgap.solver.method import frequent_columns
-from dualgap.solver.shard import state as shard_state
 from tests.solver.oracles import Reference
 from tests.solver.random_jobs import Job, create_data
 
@@ -99,7 +98,6 @@ def test_state_is_divided_among_the_new_owners_of_the_blocks():
 @pytest.mark.parametrize("loss", LOSSES)
 def test_audit_replays_a_step_only_with_its_pending_slopes(monkeypatch, loss, frequent_count):
     monkeypatch.setattr(frequent_columns, "FREQUENT_COUNT", frequent_count)
-    monkeypatch.setattr(shard_state, "_CHUNK_SIZE", 32)
     job = create_started_job(loss)
     base = job.run_round(absent=[2]).base
     monkeypatch.undo()

@@ -12,7 +12,8 @@ from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.solver.local import feature_space, pass_runner
 from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.parameters import DualRepair
-from dualgap.solver.shard.state import DUALS_PART, FORMAT_VERSION, PARTS, decode_shard_state
+from dualgap.solver.shard.encoding import FORMAT_VERSION, decode_shard_state
+from dualgap.solver.shard.state import MODEL_PART
 from tests.solver.oracles import Reference
 from tests.solver.random_jobs import TRAITS, Job, create_data
 
@@ -97,29 +98,35 @@ def test_v_is_within_its_stated_error_of_the_rational_sum(trait):
         assert abs(total * Fraction(job.problem.scales.dual_unit) - Fraction(value)) <= error
 
 
+@pytest.mark.parametrize("loss", ["logistic", "hinge", "squared"])
 @pytest.mark.parametrize("trait", ["weights", "large_values", "empty_rows"])
-def test_job_continues_identically_from_stored_shards(trait):
-    data = create_data("logistic", [trait], row_count=30_000, column_count=300)
-    first, second = (Job(data, "logistic", 1, 1, shard_count=3) for _ in range(2))
-    for slow in ([0], [], [], [1], []):  # The first round stores incomplete statistics.
+def test_job_continues_identically_from_stored_shards(trait, loss):
+    data = create_data(loss, [trait], row_count=30_000, column_count=300)
+    first, second = (Job(data, loss, 1, 1, shard_count=3) for _ in range(2))
+    for job in (first, second):  # Incomplete statistics are never stored.
+        job.run_round(slow=[0])
+    for slow in ([], [], [1], [], []):
         for job in (first, second):
             job.run_round(slow=slow)
         shards = [
-            decode_shard_state(job.problem, item.index, list(map(item.encode_part, PARTS)))
-            for item in job.head.shards
+            decode_shard_state(job.problem, item.index, item.parts) for item in job.head.shards
         ]
         second.head = second.head._replace(shards=shards)
         for expected, actual in zip(first.head.shards, shards, strict=True):
-            assert actual.parts == tuple(map(expected.encode_part, PARTS))
+            assert actual.parts == expected.parts
+            assert np.array_equal(actual.anchor, expected.anchor)
+            assert np.array_equal(actual.model[1:], expected.model[1:])
+            assert np.array_equal(actual.sums.binary.limbs, expected.sums.binary.limbs)
             assert actual.summary == expected.summary
             assert actual.weights.tobytes() == expected.weights.tobytes()
 
 
 def test_shard_with_another_format_version_is_refused():
     job = Job(create_data("logistic"), "logistic")
-    parts = list(map(job.head.shards[0].encode_part, PARTS))
-    fields = msgspec.msgpack.decode(parts[DUALS_PART]) | {"format_version": FORMAT_VERSION + 1}
-    parts[DUALS_PART] = msgspec.msgpack.encode(fields)
+    job.run_round()
+    parts = list(job.head.shards[0].parts)
+    fields = msgspec.msgpack.decode(parts[MODEL_PART]) | {"format_version": FORMAT_VERSION + 1}
+    parts[MODEL_PART] = msgspec.msgpack.encode(fields)
     with pytest.raises(FormatVersionError, match=f"format version {FORMAT_VERSION + 1}"):
         decode_shard_state(job.problem, 0, parts)
 

@@ -66,7 +66,7 @@ def assert_selection(model, shard, positions):
     assert model.compute_weights().tolist() == select_values(shard.state.weights)
     codes = encode_scales(shard.state.columns.scales)
     assert model.scales.widen_values().tolist() == select_values(codes)
-    drifts = shard.state.get_model().drift_indices
+    drifts = shard.state.model.drift_indices
     assert model.drifts.widen_values().tolist() == select_values(drifts)
 
 

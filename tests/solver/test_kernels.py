@@ -75,12 +75,14 @@ def test_indices_and_floats_survive_encoding(random, count):
         assert decode_planes(encode_planes(values), dtype).tobytes() == values.tobytes()
 
 
-def test_table_sum_equals_the_integer_sum_and_omits_zeros(random):
+@pytest.mark.parametrize("stride", [1, 37, 7919])
+def test_table_sum_equals_the_integer_sum_and_omits_zeros(random, stride):
     def create_table(count):
-        indices = np.unique(random.integers(0, 500, count) * 7919).astype(np.uint32)
+        indices = np.unique(random.integers(0, 500, count) * stride).astype(np.uint32)
         return LimbTable(indices, list(random.integers(-(2**58), 2**58, (2, len(indices)))))
 
-    tables, total, expected = list(map(create_table, (0, 300, 1, 300))), TableSum(2), Counter()
+    tables, expected = list(map(create_table, (0, 300, 1, 300))), Counter()
+    total = TableSum(limb_tables.create_empty_table(2))
     decoded = limb_tables.decode_tables(limb_tables.encode_tables(*tables))
     for position, sign in ((0, 1), (1, 1), (2, 1), (3, 1), (1, -1)):
         total.add_table(decoded[position], sign)
@@ -94,10 +96,19 @@ def test_table_sum_equals_the_integer_sum_and_omits_zeros(random):
     )
 
 
-def test_table_with_an_index_out_of_range_is_refused():
-    indices, limb = np.array([3], np.uint32), np.ones(1, np.int64)
-    with pytest.raises(ValueError, match="out of range"):
-        limb_tables.add_limb(np.zeros(3, np.int64), indices, limb, 1)
+def test_table_sum_omits_the_zeros_of_its_first_table():
+    table = LimbTable(np.array([3, 2**32 - 2], np.uint32), [np.array([0, 5])])
+    assert TableSum(table).get_table().indices.tolist() == [2**32 - 2]
+
+
+@pytest.mark.parametrize(
+    ("indices", "message"), [([3], "differ in length"), ([9000, 3], "do not ascend")]
+)
+def test_malformed_table_is_refused(indices, message):
+    total = TableSum(limb_tables.create_empty_table(1))
+    with pytest.raises(ValueError, match=message):
+        total.add_table(LimbTable(np.array(indices, np.uint32), [np.ones(2, np.int64)]))
+        total.get_table()
 
 
 @pytest.mark.parametrize(("count", "known_count"), [(0, 9), (9, 0), (40, 40), (90, 5)])

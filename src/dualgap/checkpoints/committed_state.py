@@ -7,11 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.errors import FormatVersionError
+from dualgap.migrations.solver_state.five_parts import decode_five_parts
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.problem import Problem
-from dualgap.solver.shard.state import ShardState, decode_shard_state
+from dualgap.solver.shard.encoding import decode_shard_state, has_this_format
+from dualgap.solver.shard.state import ShardState
 from dualgap.solver.steps import select_dense_weights
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
@@ -120,11 +122,11 @@ async def read_shard_weights(
 ) -> tuple[Integers, Floats]:
     """Return a shard's features and weights in the WeightIndex digest, or none without digest."""
     index = await blobs.get_record(digest, WeightIndex, RECORD_TIMEOUT) if digest else None
+    parts, layout = index.parts if index else (), problem.layout
+    if index and index.stripe_bits and (len(parts), index.stripe_bits) == layout:
+        parts = (parts[shard_index],)
     return await read_sparse_weights(
-        blobs,
-        index,
-        index.parts if index else (),
-        lambda features: problem.layout.find_shards(features) == shard_index,
+        blobs, index, parts, lambda features: layout.find_shards(features) == shard_index
     )
 
 
@@ -157,8 +159,9 @@ async def read_shard(
     blobs: BlobClient, problem: Problem, shard_index: int, parts: ShardParts
 ) -> ShardState:
     contents = await gather_results(blobs.get_blob(part, SHARD_TIMEOUT) for part in parts)
+    decode_parts = decode_shard_state if has_this_format(parts) else decode_five_parts
     try:
-        return await run_blocking(decode_shard_state, problem, shard_index, contents)
+        return await run_blocking(decode_parts, problem, shard_index, contents)
     except (msgspec.DecodeError, ValueError, IndexError) as error:
         # The contents match their digests, so they are not corrupt.
         raise FormatVersionError(

@@ -67,10 +67,14 @@ def merge_planes(planes: NDArray[np.uint8], dtype: DTypeLike, mask: int = 255) -
 
 def encode_planes(array: NDArray[Any]) -> bytes:
     """Return a mask and a zstd frame. Quantized numbers have few planes other than 0."""
-    union = int(np.bitwise_or.reduce(array.view(f"<u{array.itemsize}"))) | 1
+    words = array.view(f"<u{array.itemsize}")
+    union = int(np.bitwise_or.reduce(words)) | 1
     indices = [index for index in range(array.itemsize) if union >> 8 * index & 255]
     mask = sum(1 << index for index in indices)
-    return bytes([mask]) + compress_bytes(view_planes(array)[indices])
+    planes = np.empty((len(indices), len(words)), np.uint8)
+    for plane, index in zip(planes, indices, strict=True):  # A strided copy does not vectorize.
+        np.right_shift(words, 8 * index, out=plane, casting="unsafe")
+    return bytes([mask]) + compress_bytes(planes)
 
 
 def decode_planes(buffer: bytes | memoryview, dtype: DTypeLike) -> NDArray[Any]:

@@ -16,14 +16,11 @@ from dualgap.solver.exchange.model_source import HostedState, ModelSource, host_
 from dualgap.solver.exchange.selections import ModelSelection
 from dualgap.solver.parameters import ShardSums
 from dualgap.solver.shard.state import (
-    COLUMNS_PART,
-    LIMITS_PART,
-    PARTS,
     continue_shard_state,
     create_shard_state,
 )
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.digests import Buffer, Digest, compute_digest
+from dualgap.storage.digests import Digest, compute_digest
 from dualgap.training.manifest import Plan, ShardParts
 from dualgap.training.messages import (
     ApplyStep,
@@ -149,24 +146,23 @@ class ShardHost:
     async def _store_next_state(self, request: ApplyStep, staged: StagedUpdates) -> StoredShard:
         if staged.reduction is None:
             raise UnavailableError(f"shard {self._shard_index} restarted during the attempt")
-        _, sums, proximal = await staged.reduction
-        base, arguments = staged.base, (sums, proximal, request.step, request.frequent_features)
-        hosted = await run_blocking(lambda: host_state(base.state.apply_step(*arguments), base))
-        state, is_statistics = hosted.state, base.state.summary is None
+        (_, transition), arguments = (
+            await staged.reduction,
+            (request.step, request.frequent_features),
+        )
+
+        def compute_state() -> tuple[ShardParts, HostedState]:
+            state = transition.apply_step(*arguments)
+            return tuple(map(compute_digest, state.parts)), host_state(state, staged.base)
+
+        parts, hosted = await run_blocking(compute_state)
+        state = hosted.state
         if staged is self._staged:
-            self._publish_model(None if state.summary is None else hosted.source, has_step=True)
-
-        def encode_part(part: int) -> tuple[Digest, Buffer]:
-            if part in (COLUMNS_PART, LIMITS_PART) and not is_statistics:
-                return request.shard.parts[part], b""
-            return compute_digest(content := state.encode_part(part)), content
-
-        contents = await run_blocking(lambda: list(map(encode_part, PARTS)))
-        parts = tuple(digest for digest, _ in contents)
+            self._publish_model(hosted.source, has_step=True)
         start_time = self._context.get_monotonic_time()
         await gather_results(
             self._blobs.put_blob(content, request.write_sequence, request.timeout)
-            for digest, content in contents
+            for digest, content in zip(parts, state.parts, strict=True)
             if digest not in request.shard.parts
         )
         write_seconds = self._context.get_monotonic_time() - start_time

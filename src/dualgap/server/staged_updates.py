@@ -6,8 +6,8 @@ from dualgap.errors import UnavailableError
 from dualgap.runtime.concurrency import run_blocking, start_shared_task
 from dualgap.solver.exchange.model_source import HostedState
 from dualgap.solver.exchange.set_cache import AnnouncedSet
-from dualgap.solver.method.column_sums import ColumnSums
-from dualgap.solver.parameters import ProximalParameters, ShardSums
+from dualgap.solver.parameters import ShardSums
+from dualgap.solver.shard.transition import ShardTransition, add_updates
 from dualgap.solver.shard.updates import UpdateSum
 from dualgap.training.messages import SumUpdates
 
@@ -16,7 +16,7 @@ EARLY_SUM_BYTES = 2**18
 # An update of this size takes longer to sum than a thread switch, so it does not wait for a batch.
 LARGE_UPDATE_BYTES = 2**13
 
-Reduction = tuple[ShardSums, ColumnSums, ProximalParameters]
+Reduction = tuple[ShardSums, ShardTransition]
 
 
 class StagedUpdates:
@@ -62,16 +62,11 @@ class StagedUpdates:
             await self._early_sum
 
         def compute_reduction() -> Reduction:
-            sums = self.base.state.add_updates(self._sum_updates(set(request.task_ids)))
+            total = self._sum_updates(set(request.task_ids))
             self._updates, self._total = {}, None
-            reduction = self.base.state.reduce_updates(
-                sums,
-                request.proximal,
-                request.absent_fraction,
-                request.pending,
-                request.frequent_features,
-            )
-            return reduction, sums, request.proximal
+            transition = add_updates(self.base.state, total, request.proximal)
+            arguments = request.absent_fraction, request.pending, request.frequent_features
+            return transition.reduce_updates(*arguments), transition
 
         return await run_blocking(compute_reduction)
 

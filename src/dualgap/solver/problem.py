@@ -22,6 +22,7 @@ from dualgap.rows.summary import (
 )
 from dualgap.solver.kernels.fixed_point import (
     EPSILON,
+    FLOAT_BITS,
     HEADROOM,
     MAX_DUAL,
     MAX_SUM,
@@ -52,6 +53,10 @@ _MAX_SHORT_ROW_VALUE = 2.0**17
 _MIN_TOLERANCE_VALUE, _TOLERANCE_FRACTION = 2.0**20, 0.01
 # The columns divide that fraction. More such columns than an IntegerRepair covers get a larger one.
 _MAX_NARROW_COLUMN_COUNT, _WIDE_TOLERANCE_FRACTION = 64, 0.25
+# Rounding the S_j of more frequent columns costs rounds.
+_MAX_ROUNDED_ROW_COUNT = 256
+# Sums of decayed weights then take a quarter of the bytes.
+_LIMIT_BITS = 4
 
 
 class Scales(msgspec.Struct, frozen=True):
@@ -83,7 +88,9 @@ class Problem(msgspec.Struct, frozen=True):
     solution_norms bounds the minimizer's norms for dense/tolerances.py: that of its margins in the
     dense block minus constant_margin, and that of its weights.
 
-    sketched_column_count estimates how many features occur. Releases before 0.4.0 did not set it.
+    sketched_column_count estimates how many features occur. scale_rounding_limit is that of
+    create_columns. The limits in the column sums and in a DualRepair are those of the row weights
+    truncated to limit_bits. Releases before 0.4.0 set none of the last four fields.
     """
 
     objective: Objective
@@ -112,6 +119,8 @@ class Problem(msgspec.Struct, frozen=True):
     tolerance_fraction: float = msgspec.field(default=_TOLERANCE_FRACTION, name="tolerance_share")
     sketched_column_count: int = 0
     stripe_bits: int = 0
+    scale_rounding_limit: float = 0.0
+    limit_bits: int = FLOAT_BITS
 
     @property
     def layout(self) -> ShardLayout:
@@ -232,7 +241,7 @@ def create_problem(
         layout = previous.layout
     keeps_sums = (
         previous is not None
-        and dual_factor == 1
+        and (dual_factor, previous.limit_bits) == (1, _LIMIT_BITS)
         and (previous.class_labels, previous.dense_features) == (class_labels, dense_features)
         and (previous.layout, len(previous.scales.dense)) == (layout, len(scales.dense))
         and _are_scales_usable(previous.scales, scales, summary, max_values)
@@ -247,6 +256,7 @@ def create_problem(
         large_column_count = sum(value > _MIN_TOLERANCE_VALUE for value in max_values[1:])
         if large_column_count > _MAX_NARROW_COLUMN_COUNT:
             tolerance_fraction = _WIDE_TOLERANCE_FRACTION
+    mean_weight = summary.weight_sum / summary.row_count
     return Problem(
         objective=objective,
         method=method,
@@ -273,6 +283,8 @@ def create_problem(
         tolerance_fraction=tolerance_fraction,
         sketched_column_count=column_count,
         stripe_bits=layout.stripe_bits,
+        limit_bits=_LIMIT_BITS,
+        scale_rounding_limit=_MAX_ROUNDED_ROW_COUNT * mean_weight,
     )
 
 

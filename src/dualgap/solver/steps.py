@@ -254,7 +254,13 @@ def decide_step(
     reductions = [item.reduction for item in shard_sums]
     absent_fraction = compute_absent_fraction(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
-    step = ShardStep(state.kind, state.proximal, absent_fraction=absent_fraction, pending=pending)
+    step = ShardStep(
+        state.kind,
+        state.proximal,
+        absent_fraction=absent_fraction,
+        pending=pending,
+        rounds_anchor=True,
+    )
     if not np.isfinite(row_sums).all():
         raise NotCertifiedError(
             f"the objective is not finite (row sums={row_sums.tolist()}); "

@@ -29,7 +29,9 @@ from dualgap.solver.local.shard_features import divide_numbering
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
 from dualgap.solver.parameters import DualRepair, IntegerRepair
 from dualgap.solver.problem import Problem, create_problem
-from dualgap.solver.shard.state import PARTS, create_shard_state, decode_shard_state
+from dualgap.solver.shard.encoding import decode_shard_state
+from dualgap.solver.shard.state import create_shard_state
+from dualgap.solver.shard.transition import add_updates
 from dualgap.solver.steps import complete_step, create_solver_state, decide_step, plan_step
 
 _NO_VISITS = Visits(np.zeros(0, np.int64))
@@ -91,12 +93,12 @@ def load_round_kernels() -> None:
             result = solver.encode_updates(solver.solve_step(step, None, 0, never_expire))
         total = shard.create_update_sum()
         exchange.add_update(hosted, total, result.updates[0])
-        sums = shard.add_updates(total)
-        reduction = shard.reduce_updates(sums, parameters.proximal, 0.0, None)
+        transition = add_updates(shard, total, parameters.proximal)
+        reduction = transition.reduce_updates(0.0, None)
         decision = decide_step(problem, state, parameters, [result.report], [reduction], True)
-        shard = shard.apply_step(sums, parameters.proximal, decision.step)
+        shard = transition.apply_step(decision.step)
         state, hosted = complete_step(problem, decision, [shard.summary]), host_state(shard, hosted)
-    decode_shard_state(problem, 0, list(map(shard.encode_part, PARTS)))
+    decode_shard_state(problem, 0, shard.parts)
 
 
 def load_scan_kernel() -> None:

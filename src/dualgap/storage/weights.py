@@ -105,7 +105,11 @@ def encode_weight_part(features: NDArray[np.integer[Any]], values: NDArray[np.fl
     bits = np.ascontiguousarray(values, "<f8").view("<u8")
     indices = np.flatnonzero(bits != 0)
     differences = np.diff(features.astype("<u4").take(indices), prepend=np.zeros(1, "<u4"))
-    planes = [memoryview(encode_planes(array)) for array in (differences, bits.take(indices))]
+    return encode_weight_arrays(differences, bits.take(indices).view("<f8"))
+
+
+def encode_weight_arrays(differences: NDArray[np.uint32], values: NDArray[np.float64]) -> bytes:
+    planes = [memoryview(encode_planes(array)) for array in (differences, values)]
     return encode_record(_WeightPart(*planes))
 
 

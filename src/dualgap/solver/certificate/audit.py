@@ -35,12 +35,14 @@ from dualgap.solver.local.scans import Limbs
 from dualgap.solver.local.shard_features import encode_statistics
 from dualgap.solver.parameters import ColumnSummary, ShardStep, StepKind
 from dualgap.solver.problem import Problem
+from dualgap.solver.shard.encoding import has_own_weights, has_this_format
 from dualgap.solver.shard.state import (
     WEIGHTS_PART,
     ShardState,
     create_shard_state,
     create_shard_sums,
 )
+from dualgap.solver.shard.transition import ShardTransition
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import SolverState, choose_dual_repair, summarize_model
 from dualgap.storage.weights import decode_weight_part
@@ -146,7 +148,7 @@ def audit_shard(
     """total covers every row. step derived shard from base, which is None if it is unknown."""
     problem = shard.sums.problem
     sums = create_shard_sums(problem, total.binary.get_table(), total.valued.get_table())
-    features, weights = decode_weight_part(shard.encode_part(WEIGHTS_PART))
+    features, weights = decode_weight_part(shard.parts[WEIGHTS_PART])
     positions = shard.columns.positions[shard.weights != 0].astype(np.int64)
     checks = {
         "the column sums differ from those of the rows and duals": all(
@@ -157,6 +159,7 @@ def audit_shard(
             np.array_equal(shard.columns.positions, sums.binary.indices)
             and np.array_equal(features, problem.layout.find_features(shard.index, positions))
             and np.array_equal(weights, shard.weights[shard.weights != 0])
+            and (not has_this_format(shard.parts) or has_own_weights(shard.parts))
         ),
     }
     if base is None and not problem.is_warm:
@@ -164,7 +167,7 @@ def audit_shard(
     if all(checks.values()):
         expected = base or shard
         if base and step.kind != StepKind.CALIBRATE:
-            expected = base.apply_step(sums, base_state.proximal, step)
+            expected = ShardTransition(base, sums, base_state.proximal).apply_step(step)
         checks = {
             "the weights and the anchor do not follow from the previous round": (
                 np.array_equal(expected.weights, shard.weights)

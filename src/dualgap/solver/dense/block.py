@@ -226,7 +226,7 @@ class DenseBlock:
             if step.shift is not None:
                 slopes = subgradient - self._l2 * weights
                 weights = decode_vector(step.shift.dense)
-                anchor = shift_anchor(anchor, weights)
+                shift_anchor(anchor, np.arange(len(weights)), weights.copy())
                 slopes = np.where(weights != 0, self._l1 * np.sign(weights), slopes)
                 subgradient = slopes + self._l2 * weights
         weights[: self.intercept_count] += step.intercept_change

@@ -44,10 +44,10 @@ class ModelSource:
     """A worker that has the model of base gets only the changes. Any thread may select values."""
 
     def __init__(self, state: ShardState, base: "HostedState | None") -> None:
-        parts = (compute_digest(state.encode_part(part)) for part in (MODEL_PART, COLUMNS_PART))
+        parts = (compute_digest(state.parts[part]) for part in (MODEL_PART, COLUMNS_PART))
         self.key: ModelKey = next(parts), next(parts)
         model, self._base_key = (
-            state.get_model(),
+            state.model,
             base.source.key if base else None,
         )
         has_base_columns = base is not None and base.source.key[1] == self.key[1]

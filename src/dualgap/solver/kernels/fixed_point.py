@@ -13,7 +13,7 @@ row_count * fraction_scale <= 2^61 bounds the low limb. Differences need one mor
 import math
 from typing import NamedTuple
 
-from dualgap.runtime.intrinsics import cast_to_bits, fuse_multiply_add
+from dualgap.runtime.intrinsics import cast_to_bits, cast_to_float, fuse_multiply_add
 from dualgap.runtime.kernels import compile_kernel
 
 EPSILON = 2.0**-52
@@ -21,6 +21,7 @@ MAX_SUM = 2.0**61
 MAX_DUAL = 2.0**51  # Duals and their differences convert to float64 exactly.
 # Scales allow for data that is this much larger, so that a warm start can usually keep them.
 HEADROOM = 4.0
+FLOAT_BITS = 53
 _MAX_FRACTION_SCALE = 2.0**40
 # Adding this to a value within +-MAX_DUAL rounds it, and leaves the integer in the lowest bits.
 # Unlike a conversion to int64, that vectorizes without AVX-512.
@@ -61,6 +62,12 @@ def choose_product_scales(max_value: float, row_count: int, tolerance: float) ->
         return ProductScales(required_scale, 0.0)
     max_scale = min(_MAX_FRACTION_SCALE, floor_to_power_of_two(MAX_SUM / (HEADROOM * row_count)))
     return ProductScales(value_scale, min(max_scale, required_scale / value_scale))
+
+
+@compile_kernel(fastmath=False, forceinline=True)
+def truncate_weight(weight: float, bit_count: int) -> float:
+    """Keep bit_count significant bits."""
+    return cast_to_float(cast_to_bits(weight) & -1 << FLOAT_BITS - bit_count)
 
 
 # An explicit fastmath=False keeps a fastmath caller from passing on its own setting.

@@ -1,13 +1,12 @@
 """Sparse tables of the limbs of fixed_point.py, and their encoding."""
 
 from collections.abc import Sequence
-from functools import reduce
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from dualgap.runtime.intrinsics import prefetch_element
+from dualgap.runtime.intrinsics import count_trailing_zeros, prefetch_element
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Indices, Integers
 from dualgap.solver.kernels.codecs import (
@@ -19,8 +18,8 @@ from dualgap.solver.kernels.codecs import (
 
 MISSING = np.uint32(2**32 - 1)
 _LOOKAHEAD = 32
-_MAX_NEW_ROW_FRACTION = 0.25
-_MAX_MERGE_RATIO = 16
+_MAX_NEW_ROW_RATIO = 2
+_WINDOW_SIZE = 2**12
 
 
 class LimbTable(NamedTuple):
@@ -65,48 +64,90 @@ def merge_indices(tables: Sequence[LimbTable]) -> Indices:
 
 
 class TableSum:
-    """The sum of tables with any indices. Rows with new indices are inserted in batches."""
+    """The sum of tables with any indices, which it merges in batches. It changes none of them."""
 
-    def __init__(self, limb_count: int) -> None:
-        self._table = create_empty_table(limb_count)
-        self._new_rows: list[LimbTable] = []
-        self._new_row_count = 0
+    def __init__(self, table: LimbTable) -> None:
+        self._tables, self._new_row_count = [table], 0
+        self._is_merged = not len(table.indices)
 
     def add_table(self, table: LimbTable, sign: int = 1) -> None:
-        ranks = find_ranks(table.indices, self._table.indices)
-        for sums, limb in zip(self._table.limbs, table.limbs, strict=True):
-            add_limb(sums, ranks, limb, sign)
-        if len(rows := np.flatnonzero(ranks == MISSING)):
-            limbs = [sign * limb[rows] for limb in table.limbs]
-            self._new_rows.append(LimbTable(table.indices[rows], limbs))
-            self._new_row_count += len(rows)
-        if self._new_row_count > _MAX_NEW_ROW_FRACTION * len(self._table.indices):
-            self._insert_rows()
+        if list(map(len, table.limbs)) != [len(table.indices)] * len(self._tables[0].limbs):
+            raise ValueError("a table's limbs and indices differ in length")
+        if len(table.indices):
+            limbs = table.limbs if sign > 0 else [-limb for limb in table.limbs]
+            self._tables.append(LimbTable(table.indices, limbs))
+            self._new_row_count += len(table.indices)
+        if self._new_row_count > _MAX_NEW_ROW_RATIO * len(self._tables[0].indices) + _WINDOW_SIZE:
+            self.get_table()
 
     def get_table(self) -> LimbTable:
         """Omit the rows whose sum is zero."""
-        self._insert_rows()
-        indices, limbs = self._table
-        rows = np.flatnonzero(reduce(np.bitwise_or, limbs))
-        return LimbTable(indices[rows], [limb[rows] for limb in limbs])
+        tables = self._tables
+        if len(tables) > 1 or not self._is_merged:
+            indices = np.concatenate([table.indices for table in tables])
+            limbs = np.empty((len(tables[0].limbs), len(indices)), np.int64)
+            for row, limb in enumerate(limbs):
+                np.concatenate([table.limbs[row] for table in tables], out=limb)
+            offsets = np.cumsum([0, *(len(table.indices) for table in tables)])
+            size = min(len(indices), int(indices.max()) + 1)
+            merged, sums = np.empty(size, np.uint32), np.empty((len(limbs), size), np.int64)
+            count = _merge_rows(indices, limbs, offsets, merged, sums)
+            # Separate arrays, so that no limb keeps the memory of the others.
+            table = LimbTable(merged[:count].copy(), [limb[:count].copy() for limb in sums])
+            self._tables, self._new_row_count, self._is_merged = [table], 0, True
+        return self._tables[0]
 
-    def _insert_rows(self) -> None:
-        if not self._new_rows:
-            return
-        tables, self._new_rows, self._new_row_count = [self._table, *self._new_rows], [], 0
-        tables = [table for table in tables if len(table.indices)]
-        indices = merge_indices(tables) if len(tables) > 1 else tables[0].indices
-        self._table = LimbTable(
-            indices, [np.zeros(len(indices), np.int64) for _ in tables[0].limbs]
-        )
-        for table in tables:
-            # A merge reads all indices, and a search about 20 for each of the table's.
-            if _MAX_MERGE_RATIO * len(table.indices) > len(indices):
-                ranks = find_ranks(table.indices, indices)
-            else:
-                ranks = indices.searchsorted(table.indices).astype(np.uint32)
-            for sums, limb in zip(self._table.limbs, table.limbs, strict=True):
-                add_limb(sums, ranks, limb, 1)
+
+@compile_kernel()
+def _merge_rows(
+    indices: Indices, limbs: Integers, offsets: Integers, merged: Indices, sums: Integers
+) -> int:
+    """Sum the tables between offsets, one window of indices at a time. Return the row count."""
+    cursors, count = offsets[:-1].copy(), np.uint64(0)
+    window = np.zeros((len(limbs), _WINDOW_SIZE), np.int64)
+    bitmap, rows = np.zeros(_WINDOW_SIZE // 64, np.int64), np.empty(_WINDOW_SIZE, np.uint32)
+    mask, is_nonzero = np.uint32(_WINDOW_SIZE - 1), np.empty(_WINDOW_SIZE, np.bool_)
+    while True:
+        start = 2**32
+        for table in range(len(cursors)):
+            if cursors[table] < offsets[table + 1]:
+                start = min(start, indices[cursors[table]] & -_WINDOW_SIZE)
+        if start == 2**32:
+            return int(count)
+        for table in range(len(cursors)):
+            first = stop = np.uint64(cursors[table])
+            end = np.uint64(offsets[table + 1])
+            while stop < end and indices[stop] < start + _WINDOW_SIZE:
+                if indices[stop] < start:
+                    raise ValueError("a table's indices do not ascend")
+                offset = indices[stop] & mask
+                bitmap[offset >> np.uint32(6)] |= 1 << (offset & 63)
+                stop += np.uint64(1)
+            cursors[table] = stop
+            for limb in range(len(limbs)):
+                for row in range(first, stop):
+                    window[limb, indices[row] & mask] += limbs[limb, row]
+        row_count = 0
+        for word in range(len(bitmap)):
+            bits, bitmap[word] = bitmap[word], 0
+            while bits:
+                rows[np.uint64(row_count)] = 64 * word + count_trailing_zeros(bits)
+                bits, row_count = bits & bits - 1, row_count + 1
+        for row in range(row_count):
+            is_nonzero[row] = False
+        for limb in range(len(limbs)):
+            for row in range(row_count):
+                is_nonzero[row] |= window[limb, rows[row]] != 0
+        kept_count = np.uint64(0)
+        for row in range(row_count):
+            rows[kept_count] = rows[row]
+            kept_count += np.uint64(is_nonzero[row])
+        for row in range(kept_count):
+            merged[count + row] = start + rows[row]
+        for limb in range(len(limbs)):
+            for row in range(kept_count):
+                sums[limb, count + row], window[limb, rows[row]] = window[limb, rows[row]], 0
+        count += kept_count
 
 
 @compile_kernel()
@@ -120,18 +161,6 @@ def find_ranks(indices: Indices, known: Indices) -> Indices:
         index += np.uint64(left <= right)
         rank += np.uint64(right <= left)
     return ranks
-
-
-@compile_kernel()
-def add_limb(sums: Integers, indices: Indices, limb: Integers, sign: int) -> None:
-    """Add sign * limb to sums[indices], except where an index is MISSING."""
-    if len(limb) != len(indices):
-        raise ValueError("a table's limb and indices differ in length")
-    for row in range(len(indices)):
-        if indices[row] < len(sums):
-            sums[indices[row]] += sign * limb[row]
-        elif indices[row] != MISSING:
-            raise ValueError("a table has an index that is out of range")
 
 
 @compile_kernel()

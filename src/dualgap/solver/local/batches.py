@@ -26,7 +26,12 @@ from dualgap.solver.certificate.row_sums import (
     WEIGHT_SUM,
 )
 from dualgap.solver.kernels.arrays import Floats, Integers, allocate_aligned
-from dualgap.solver.kernels.fixed_point import ProductScales, split_product
+from dualgap.solver.kernels.fixed_point import (
+    FLOAT_BITS,
+    ProductScales,
+    split_product,
+    truncate_weight,
+)
 from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
     create_zeros,
@@ -85,6 +90,7 @@ class RowSettings(NamedTuple):
     stored_dense_count: int
     is_cross_thread: bool
     has_residual_labels: bool = False
+    limit_bits: int = FLOAT_BITS
 
 
 def create_row_settings(problem: Problem, is_cross_thread: bool = False) -> RowSettings:
@@ -101,6 +107,7 @@ def create_row_settings(problem: Problem, is_cross_thread: bool = False) -> RowS
         len(problem.dense_features),
         is_cross_thread,
         problem.has_residual_labels,
+        problem.limit_bits,
     )
 
 
@@ -169,13 +176,21 @@ def _subtract_exactly(left: float, right: float) -> tuple[float, float]:
 
 
 @compile_inline_kernel
+def compute_summed_limits(settings: RowSettings, batch: Floats, index: int) -> tuple[float, float]:
+    """Return the limits for Problem.limit_bits. They are within LOWER and UPPER, so feasible."""
+    weight = truncate_weight(batch[WEIGHT + index], settings.limit_bits)
+    return compute_dual_limits(settings.loss, batch[LABEL + index], weight * settings.limit_scale)
+
+
+@compile_inline_kernel
 def _evaluate_dual(
     settings: RowSettings, repair: DualRepair, dual: float, batch: Floats, index: int
 ) -> tuple[float, float, float, float]:
     """Return the repaired dual, its dual term, and the terms of DUAL_SUM and DUAL_MAGNITUDE."""
-    shift = (
-        repair.upper_fraction * batch[UPPER + index] + repair.lower_fraction * batch[LOWER + index]
-    ) * batch[DUAL_SCALE + index]
+    lower, upper = compute_summed_limits(settings, batch, index)
+    shift = (repair.upper_fraction * upper + repair.lower_fraction * lower) * batch[
+        DUAL_SCALE + index
+    ]
     repaired, label = repair.scale * dual + shift, batch[LABEL + index] - settings.center
     term, bound = compute_dual_term(settings.loss, repaired, label), abs(dual) + abs(shift)
     weight, base_margin = batch[WEIGHT + index], batch[BASE_MARGIN + index]

@@ -28,6 +28,7 @@ from dualgap.solver.kernels.fixed_point import (
     WEIGHT_LIMB,
     ProductScales,
     split_product,
+    truncate_weight,
 )
 from dualgap.solver.local.batches import (
     BASE_MARGIN,
@@ -43,6 +44,7 @@ from dualgap.solver.local.batches import (
     RowSettings,
     add_probe_sums,
     add_row_sums,
+    compute_summed_limits,
     load_batch,
     stack_probes,
     sum_dense_products,
@@ -177,7 +179,7 @@ def scan_tiles(
                 _compute_slacks(settings.loss, size, batch)
                 _add_weighted_rows(batch, SCRATCH, size, dense, sums.factor)
             else:
-                _measure_terms(chunk, start, size, sign, batch, sums.terms)
+                _measure_terms(scan.settings, chunk, start, size, sign, batch, sums.terms)
                 if scan.kind == SQUARE_SUMS:
                     _add_squares(scan, chunk, start, size, sign, batch, sums.squares)
                 else:
@@ -293,13 +295,20 @@ def _add_weighted_rows(batch: Floats, field: int, size: int, dense: Floats, fact
 
 @compile_kernel(_nrt=False)
 def _measure_terms(
-    chunk: Chunk, start: int, size: int, sign: float, batch: Floats, terms: Floats
+    settings: RowSettings,
+    chunk: Chunk,
+    start: int,
+    size: int,
+    sign: float,
+    batch: Floats,
+    terms: Floats,
 ) -> None:
     total, min_weight, min_square, max_weight, max_square = NO_TERMS
     for index in range(size):
         weight = batch[WEIGHT + index]
         total, max_weight = total + weight, max(max_weight, weight)
-        min_weight = min(min_weight, weight if weight > 0 else np.inf)
+        summed_weight = truncate_weight(weight, settings.limit_bits)
+        min_weight = min(min_weight, summed_weight if summed_weight > 0 else np.inf)
         for entry in range(*_get_entries(chunk, VALUED_ENDS, start + index, 1)):
             square = weight * chunk.values[entry] ** 2
             max_square = max(max_square, square)
@@ -316,9 +325,9 @@ def _add_squares(
     scan: Scan, chunk: Chunk, start: int, size: int, sign: float, batch: Floats, private: Floats
 ) -> None:
     cursor, binary = _get_entries(chunk, SHARED_ENDS, start, size), private[0]
-    is_cross_thread = scan.settings.is_cross_thread
-    for index in range(size):
-        weight = sign * batch[WEIGHT + index]
+    is_cross_thread, limit_bits = scan.settings.is_cross_thread, scan.settings.limit_bits
+    for index in range(size):  # Binary entries have the weights of the column sums.
+        weight = sign * truncate_weight(batch[WEIGHT + index], limit_bits)
         for entry in range(*_get_groups(chunk, start + index)):
             cursor = _prefetch_group(chunk, entry, binary, cursor, scan.squares)
             for lane in range(PRIVATE_GROUP_SIZE):
@@ -326,8 +335,9 @@ def _add_squares(
     _finish_prefetches(chunk, start, size, cursor, scan.squares, scan.slot_squares)
     for index in range(size):
         weight = sign * batch[WEIGHT + index]
+        summed_weight = truncate_weight(weight, limit_bits)
         for entry in range(*_get_entries(chunk, SHARED_ENDS, start + index, 1)):
-            add_element(scan.squares, chunk.shared[entry], weight, is_cross_thread)
+            add_element(scan.squares, chunk.shared[entry], summed_weight, is_cross_thread)
         for entry in range(*_get_entries(chunk, VALUED_ENDS, start + index, 1)):
             target, square = chunk.valued[entry], weight * chunk.values[entry] ** 2
             if target < SHARED:
@@ -377,13 +387,18 @@ def _start_duals(
         )
         derived = -derivative * batch[WEIGHT + index] / settings.dual_unit
         stored = np.rint(batch[DUAL + index] * statistics.dual_factor)
-        dual = np.rint(derived / quantum) * quantum if batch[DUAL + index] == UNSET_DUAL else stored
+        # One dual that is no multiple of quantum would lengthen all sums of its shards.
+        count = min(np.floor(upper / quantum), max(np.ceil(lower / quantum), derived / quantum))
+        count = np.rint(count) if derived == derived else 0.0
+        dual = count * quantum if batch[DUAL + index] == UNSET_DUAL else stored
         batch[DUAL + index] = dual = min(upper, max(lower, dual)) if dual == dual else 0.0
+        weight = upper - select_summed_lower_limit(settings.loss, lower)
+        lower, upper = compute_summed_limits(settings, batch, index)
         lower = select_summed_lower_limit(settings.loss, lower)
         batch[_COEFFICIENTS + DUAL_CHANNEL * BATCH_SIZE + index] = sign * dual
         batch[_COEFFICIENTS + UPPER_CHANNEL * BATCH_SIZE + index] = sign * upper
         batch[_COEFFICIENTS + LOWER_CHANNEL * BATCH_SIZE + index] = -sign * lower
-        batch[_COEFFICIENTS + SQUARE_CHANNEL * BATCH_SIZE + index] = sign * (upper - lower)
+        batch[_COEFFICIENTS + SQUARE_CHANNEL * BATCH_SIZE + index] = sign * weight
 
 
 @compile_kernel(_nrt=False)

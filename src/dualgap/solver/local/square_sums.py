@@ -7,7 +7,12 @@ import numpy as np
 
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Singles
-from dualgap.solver.kernels.fixed_point import LOWER_CHANNEL, SQUARE_CHANNEL, UPPER_CHANNEL
+from dualgap.solver.kernels.fixed_point import (
+    FLOAT_BITS,
+    LOWER_CHANNEL,
+    SQUARE_CHANNEL,
+    UPPER_CHANNEL,
+)
 from dualgap.solver.local.batches import RowSettings
 from dualgap.solver.local.block_scanner import BlockScanner, Statistics, merge_terms
 from dualgap.solver.local.block_table import BlockSelection, CorruptBlockError
@@ -45,7 +50,7 @@ class SquareSums:
     """
 
     def __init__(self, space: FeatureSpace) -> None:
-        self._space, self._labels = space, (0.0, 1.0)
+        self._space, self._labels, self._limit_bits = space, (0.0, 1.0), FLOAT_BITS
         self._clear_sums()
 
     def _clear_sums(self) -> None:
@@ -59,16 +64,13 @@ class SquareSums:
     def weight_sum(self) -> float:
         return max(0.0, float(self._terms[SIGNED_WEIGHT_SUM]))
 
-    def select_blocks(
-        self, selection: Sequence[BlockSelection], labels: tuple[float, float]
-    ) -> None:
-        """labels are the job's class labels, or 0 and 1."""
-        self._update_arrays(labels)
+    def select_blocks(self, selection: Sequence[BlockSelection], problem: Problem) -> None:
+        self._update_arrays(problem)
         if selection != self._last_selection:
             self._subtract_blocks(self._summed.keys() - set(selection))
             # Smaller terms can still clear sums from which others were subtracted, but only once.
             while added := [item for item in selection if item not in self._summed]:
-                self._update_arrays(labels)
+                self._update_arrays()
                 self._scan_blocks(added)
             self._last_selection = list(selection)
 
@@ -104,7 +106,7 @@ class SquareSums:
             with np.errstate(over="ignore"):
                 self.shared[part] += sum_limits(limbs.binary[part])
 
-        self._update_arrays(problem.class_labels or (0.0, 1.0))
+        self._update_arrays(problem)
         items = [item._replace(is_retired=False) for item in selection]
         if [item in self._summed for item in items] != [item.is_retired for item in selection]:
             return
@@ -131,8 +133,13 @@ class SquareSums:
         _gather_special_sums(*arrays, self.min_weight, min_square, locations, is_spread, sums)
         return sums
 
-    def _update_arrays(self, labels: tuple[float, float]) -> None:
-        space = self._space
+    def _update_arrays(self, problem: Problem | None = None) -> None:
+        space, labels = self._space, self._labels
+        if problem is not None:
+            labels = problem.class_labels or (0.0, 1.0)
+            if problem.limit_bits != self._limit_bits:
+                self._limit_bits = problem.limit_bits
+                self._clear_sums()
         space.update_numberings()
         if self._reset_count != space.reset_count or (
             labels != self._labels and any(len({*item.weight_scales}) > 1 for item in self._summed)
@@ -151,7 +158,7 @@ class SquareSums:
         if 2 * len(items) >= len(self._summed) > 0:
             self._clear_sums()
         elif items:
-            self._update_arrays(self._labels)
+            self._update_arrays()
             retired = (item._replace(is_retired=True) for item in self._summed if item in items)
             self._scan_blocks(list(retired))
 
@@ -159,6 +166,7 @@ class SquareSums:
         if selection:
             negative, positive = self._labels
             settings = RowSettings(0, negative, positive - negative, 0.0, 1.0, 1.0, 0, False)
+            settings = settings._replace(limit_bits=self._limit_bits)
             scanner = BlockScanner(self._space, selection, settings, np.zeros(0))
             terms = scanner.add_square_sums(self.shared, self._slots, self._private)
             self._record_blocks(selection, terms)

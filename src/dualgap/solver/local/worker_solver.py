@@ -189,7 +189,7 @@ class WorkerSolver:
     def select_blocks(self, problem: Problem, selection: Sequence[BlockSelection]) -> None:
         """Do the work of prepare_step that needs no model."""
         self.number_features(problem.dense_features)
-        self._square_sums.select_blocks(selection, problem.class_labels or (0.0, 1.0))
+        self._square_sums.select_blocks(selection, problem)
 
     def apply_models(
         self,

@@ -9,6 +9,7 @@ from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import (
     DUAL_CHANNEL,
     EPSILON,
+    FLOAT_BITS,
     LOWER_CHANNEL,
     SQUARE_CHANNEL,
     UPPER_CHANNEL,
@@ -64,8 +65,12 @@ class ColumnSums(NamedTuple):
         return square_sums, weight_sums
 
     def bound_norms(self) -> Floats:
-        """Bound sqrt(S_j) from above. A row's limits are up to 2 below its scaled weight."""
+        """Bound sqrt(S_j) from above. A row's limits are up to 2 below its scaled weight, which
+        is truncated in the binary sums."""
         bounds, row_error = self._sum_limits(), 2 * self.problem.row_count / self._limit_scale
+        if (bit_count := self.problem.limit_bits) < FLOAT_BITS:
+            bounds *= (growth := 1 + 2.0 ** (1 - bit_count))
+            row_error *= growth
         errors = row_error * (1 + 1 / self.square_scales[0])
         bounds[self.valued.indices] += self._sum_valued_squares() + errors
         bounds += row_error

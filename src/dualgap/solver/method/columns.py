@@ -59,8 +59,8 @@ def compute_column(proximal: ProximalParameters, square_sum: float, mean_square:
         compute_solver_l1(proximal, hessian),
         compute_local_momentum(proximal, ratio),
         1.0 + (proximal.gain_factor - 1.0) * ratio / (ratio + proximal.gain_damping),
-        _round_spacing(spacing),
-        _round_spacing(min(spacing, proximal.drift_resolution / strength)),
+        floor_spacing(spacing),
+        floor_spacing(min(spacing, proximal.drift_resolution / strength)),
     )
 
 
@@ -77,7 +77,8 @@ def compute_solver_l1(proximal: ProximalParameters, hessian: float) -> float:
 
 
 @compile_kernel(forceinline=True)
-def _round_spacing(spacing: float) -> float:
+def floor_spacing(spacing: float) -> float:
+    """Round down to a positive power of two."""
     return cast_to_float(cast_to_bits(max(spacing, _MIN_SPACING)) & _EXPONENT_MASK)
 
 

@@ -14,13 +14,19 @@ from dualgap.solver.kernels.fixed_point import (
     DUAL_LIMB_COUNT,
     VALUED_LIMB_COUNT,
 )
-from dualgap.solver.kernels.limb_tables import LimbTable, TableSum, decode_tables
+from dualgap.solver.kernels.limb_tables import (
+    LimbTable,
+    TableSum,
+    create_empty_table,
+    decode_tables,
+)
 from dualgap.solver.local.numbering import Numbering, find_feature_ranks
 
 
 class StatisticsSum:
-    def __init__(self) -> None:
-        self.binary, self.valued = TableSum(BINARY_LIMB_COUNT), TableSum(VALUED_LIMB_COUNT)
+    def __init__(self, binary: LimbTable | None = None, valued: LimbTable | None = None) -> None:
+        self.binary = TableSum(binary or create_empty_table(BINARY_LIMB_COUNT))
+        self.valued = TableSum(valued or create_empty_table(VALUED_LIMB_COUNT))
 
     def add_update(self, payload: Buffer, sign: int) -> None:
         for total, table in zip((self.binary, self.valued), decode_tables(payload), strict=True):
