@@ -7,6 +7,7 @@ import pytest
 from dualgap.server.model_service import ModelService
 from dualgap.server.shard_host import ShardHost
 from dualgap.solver.exchange.model_source import ModelSource
+from dualgap.training.messages import PullModel
 from dualgap.worker import shard_exchange
 from tests.coordinator.jobs.test_stragglers import Experiment
 from tests.simulation import test_extensions
@@ -19,7 +20,7 @@ def test_seeds_reach_every_kind_of_pull(monkeypatch):
     def record_selection(source, query, features):
         reply = select_model(source, query, features)
         counts["temporary"] += query.features.is_temporary
-        counts["missed_round"] += bool(query.known and reply.values and not reply.changes)
+        counts["unknown_model"] += bool(query.known and reply.values and not reply.changes)
         counts["announced_again"] += bool(
             query.known and query.features.added and not query.features.parent
         )
@@ -46,6 +47,17 @@ def test_job_has_the_same_weights_if_servers_cache_no_set(monkeypatch):
     expected = train_weights()
     monkeypatch.setattr("dualgap.server.job_shards.compute_set_capacity", lambda *_: 0)
     assert train_weights() == expected
+
+
+def test_large_model_is_not_prefetched_after_a_pass_that_may_end_the_job(monkeypatch):
+    monkeypatch.setattr(shard_exchange, "MIN_BATCH_FEATURE_COUNT", 1)
+    experiment = Experiment(monkeypatch)
+    experiment.simulation.run_scenario(lambda: experiment.run_job("job"))
+    attempts = [request for request, _ in experiment.list_attempts("worker-0")]
+    pulls = [request for _, request, _ in experiment.calls if isinstance(request, PullModel)]
+    expected = {request.attempt_id for request in attempts if not request.parameters.probes}
+    assert {request.attempt_id for request in pulls} == expected
+    assert 0 < len(expected) < len(attempts)
 
 
 def test_servers_read_only_the_first_manifest_of_an_undisturbed_job(monkeypatch):

@@ -95,6 +95,14 @@ def test_worker_with_the_base_gets_no_scales_and_sends_no_set(shards):
     assert pull_model(shards[1], features, known)[1].count_bytes() == 0
 
 
+def test_worker_that_skipped_the_last_model_of_a_job_gets_changes(shards):
+    features = create_set(shards[1].state.columns.positions)
+    pull, whole = pull_model(shards[1], features, None)
+    known = pull.decode_reply(whole)
+    has_changes = [bool(pull_model(shard, features, known)[1].changes) for shard in shards[2:]]
+    assert has_changes == [True, True, False, False]
+
+
 def test_added_features_cost_only_their_own_bytes(shards):
     positions = shards[2].state.columns.positions
     pull, whole = pull_model(shards[2], create_set(positions[10:]), None)

@@ -54,7 +54,7 @@ class ModelService:
     async def select_model(
         self, source: ModelSource, query: ModelQuery, features: AnnouncedSet
     ) -> ModelSelection:
-        if features.feature_count <= MAX_INLINE_FEATURE_COUNT:
+        if source.count_work(query, features) <= MAX_INLINE_FEATURE_COUNT:
             return source.select_model(query, features)
         async with self._threads:
             return await run_blocking(source.select_model, query, features)

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 from collections.abc import AsyncIterator, Awaitable, Sequence
+from functools import partial
 from itertools import chain
 
 import xxhash
@@ -31,7 +32,7 @@ from dualgap.training.messages import (
 )
 from dualgap.worker.attempt_control import AttemptControl, ShardUnavailableError
 from dualgap.worker.row_store import RowStore, Selection
-from dualgap.worker.shard_exchange import ShardExchange
+from dualgap.worker.shard_exchange import Models, ShardExchange, is_large
 
 # Bounds the time to reload a block's duals, and the disk space that a version retains.
 MAX_CHAIN_LENGTH = 12
@@ -198,7 +199,14 @@ class WorkerJob:
                     return
             timer.end_phase("decode")
             is_temporary = result.is_temporary or self._is_temporary
-            models = await self._exchange.pull_models(control, result.sets, is_temporary)
+            apply_models = None
+            if control.request.phase == "pass":
+                last, scale = self._find_last_result(control.request), step.parameters.change_scale
+                updates = last.updates if last else None
+                apply_models = partial(self._apply_models, selected, updates, scale)
+            models = await self._exchange.pull_models(
+                control, result.sets, is_temporary, apply_models
+            )
             step = step._replace(models=models)
 
     def _record_result(
@@ -225,11 +233,29 @@ class WorkerJob:
             if not (block_ids and store.has_blocks(selected)):
                 return
             sets, _ = await store.run_solver(WorkerSolver.list_feature_sets, problem)
-        async for models in self._exchange.prefetch_models(request, control.addresses, sets):
-            async with store.lock:
-                if store.has_blocks(selected):
-                    arguments = problem, models, selected.items, last_updates
-                    await store.run_solver(WorkerSolver.apply_models, *arguments)
+        # A pass with probes often ends the job. A large model would then only delay its commit.
+        if not (request.parameters.probes and is_large(sets)):
+            apply_models = partial(self._apply_models, selected, last_updates, 1.0)
+            await self._exchange.prefetch_models(control, sets, apply_models)
+
+    async def _apply_models(
+        self,
+        selected: Selection,
+        last_updates: Sequence[ShardUpdate] | None,
+        change_scale: float,
+        models: Models,
+    ) -> None:
+        async with self._store.lock:
+            if self._store.has_blocks(selected):
+                arguments = self._problem, models, selected.items, last_updates, change_scale
+                await self._store.run_solver(WorkerSolver.apply_models, *arguments)
+
+    def _find_last_result(self, request: RunAttempt) -> StepResult | None:
+        """Return this worker's result in the step that gave the base, and discard all others."""
+        keys = {(request.round, group.state) for group in request.groups}
+        for key in self._results.keys() - keys:
+            self._results.pop(key, None)
+        return next(iter(self._results.values()), None)
 
     def _compute_result(
         self, solver: WorkerSolver, control: AttemptControl, step: StepInput, timer: PhaseTimer
@@ -249,10 +275,7 @@ class WorkerJob:
             else:
                 result = solver.compute_statistics(step, clock, encodes_partial_sums=False)
         else:
-            keys = {(request.round, group.state) for group in request.groups}
-            for key in self._results.keys() - keys:
-                self._results.pop(key, None)
-            last = next(iter(self._results.values()), None)
+            last = self._find_last_result(request)
             solver.prepare_step(step, last)
             timer.end_phase("decode")
             # The seed depends on no node or job id, so equal assignments give equal models.

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -26,9 +26,10 @@ from dualgap.transport.calls import Network
 from dualgap.worker.attempt_control import AttemptControl
 
 logger = logging.getLogger(__name__)
-# While prefetched models arrive, the records are set for at least this many features at a time.
+# While models arrive, the records are set for at least this many features at a time.
 MIN_BATCH_FEATURE_COUNT = 2**22
 Models = Sequence[SelectedModel | None]
+ApplyModels = Callable[[Models], Awaitable[None]]
 SendQuery = Callable[[ModelQuery], Awaitable[ModelSelection | None]]
 
 
@@ -73,9 +74,16 @@ class ShardExchange:
         return self._find_base(control.request)
 
     async def pull_models(
-        self, control: AttemptControl, sets: Sequence[FeatureSet], is_temporary: bool
+        self,
+        control: AttemptControl,
+        sets: Sequence[FeatureSet],
+        is_temporary: bool,
+        apply_models: ApplyModels | None,
     ) -> Sequence[SelectedModel]:
-        """Return the base of the attempt for sets. Temporary ones replace no cached model."""
+        """Return the base of the attempt for sets. Temporary ones replace no cached model.
+
+        apply_models may get some of the models while the others arrive.
+        """
 
         async def pull_shard(index: int, address: str) -> SelectedModel:
             async def send_query(query: ModelQuery) -> ModelSelection:
@@ -95,20 +103,22 @@ class ShardExchange:
 
         request, base = control.request, self._find_base(control.request)
         known: list[SelectedModel | None] = [None] * len(sets) if is_temporary else self._models
-        models = await gather_results(map(get_model, range(len(sets))))
+        with TaskSet() as tasks:
+            pulls = [tasks.start_task(get_model(index)) for index in range(len(sets))]
+            if apply_models and is_large(sets):
+                tasks.start_task(_apply_arrivals(pulls, sets, apply_models))
+            models = await gather_results(pulls)
         if request.model_digest not in (None, compute_model_digest(item.key for item in models)):
             raise InternalError(f"the shards do not have the model of manifest {request.base}")
         return models
 
     async def prefetch_models(
-        self, request: RunAttempt, addresses: Sequence[str], sets: Sequence[FeatureSet]
-    ) -> AsyncIterator[Models]:
-        """Pull the model that follows from a finished attempt, while the leader commits it.
+        self, control: AttemptControl, sets: Sequence[FeatureSet], apply_models: ApplyModels
+    ) -> None:
+        """Pull and apply the model that follows from an attempt, while the leader commits it.
 
-        Yield the models that have arrived so far. The pulls outlive the iteration.
+        The pulls outlive a cancellation.
         """
-
-        timeout, pending_count, feature_count, arrivals = request.timeout, len(sets), 0, Notifier()
 
         async def pull_shard(index: int, known: SelectedModel | None) -> SelectedModel | None:
             async def send_query(query: ModelQuery) -> ModelSelection | None:
@@ -116,33 +126,16 @@ class ShardExchange:
                 return await self._context.network.call(addresses[index], call, timeout)
 
             with suppress(DualgapError):
-                models[index] = await self._pull_model(send_query, sets[index], known, False)
-            return models[index]
+                return await self._pull_model(send_query, sets[index], known, False)
+            return None
 
-        def record_arrival(index: int, _: object) -> None:
-            nonlocal pending_count, feature_count
-            pending_count -= 1
-            feature_count += sets[index].feature_count
-            if not pending_count or feature_count >= MIN_BATCH_FEATURE_COUNT:
-                arrivals.notify_waiters()
-
+        request, addresses, timeout = control.request, control.addresses, control.request.timeout
         self._find_base(request)
         self._tasks.cancel_tasks()
-        models: list[SelectedModel | None] = [None] * len(sets)
+        pulls = [self._tasks.start_task(pull_shard(*item)) for item in enumerate(self._models)]
         self._prefetch_id = request.attempt_id
-        self._prefetches = [
-            (addresses[index], self._tasks.start_task(pull_shard(index, known)))
-            for index, known in enumerate(self._models)
-        ]
-        for index, (_, task) in enumerate(self._prefetches):
-            task.add_done_callback(partial(record_arrival, index))
-        is_complete = False
-        while not is_complete:
-            if pending_count and feature_count < MIN_BATCH_FEATURE_COUNT:
-                await arrivals.wait_for_notification(None)
-            feature_count, is_complete = 0, not pending_count
-            if any(models):
-                yield list(models)
+        self._prefetches = list(zip(addresses, pulls, strict=True))
+        await _apply_arrivals(pulls, sets, apply_models)
 
     async def push_updates(self, control: AttemptControl, updates: Sequence[ShardUpdate]) -> None:
         async def push_slice(index: int) -> bool:
@@ -184,10 +177,10 @@ class ShardExchange:
             self._traffic["feature_set_bytes"] += pull.query.features.count_bytes()
             return await send_query(pull.query)
 
-        is_large = features.feature_count > MAX_INLINE_FEATURE_COUNT
+        is_long = features.feature_count > MAX_INLINE_FEATURE_COUNT
         is_changed = known is not None and known.features.digest != features.digest
         pull = await run_blocking_if(
-            is_large and is_changed, ModelPull, features, known, is_temporary
+            is_long and is_changed, ModelPull, features, known, is_temporary
         )
         try:
             reply = await send_pull()
@@ -198,10 +191,42 @@ class ShardExchange:
             return None
         self._traffic["model_bytes"] += reply.count_bytes()
         try:
-            return await run_blocking_if(is_large, pull.decode_reply, reply)
+            return await run_blocking_if(is_long, pull.decode_reply, reply)
         except ChecksumError:
             logger.exception("model_changes_discarded")
             return await self._pull_model(send_query, features, None, is_temporary)
+
+
+def is_large(sets: Sequence[FeatureSet]) -> bool:
+    return sum(features.feature_count for features in sets) > MIN_BATCH_FEATURE_COUNT
+
+
+async def _apply_arrivals(
+    pulls: Sequence[asyncio.Task[SelectedModel | None]],
+    sets: Sequence[FeatureSet],
+    apply_models: ApplyModels,
+) -> None:
+    """Call apply_models with the results so far, until all pulls have ended."""
+    models: list[SelectedModel | None] = [None] * len(pulls)
+    pending_count, feature_count, arrivals = len(pulls), 0, Notifier()
+
+    def record_arrival(index: int, pull: asyncio.Task[SelectedModel | None]) -> None:
+        nonlocal pending_count, feature_count
+        models[index] = None if has_task_failed(pull) else pull.result()
+        pending_count -= 1
+        feature_count += sets[index].feature_count
+        if not pending_count or feature_count >= MIN_BATCH_FEATURE_COUNT:
+            arrivals.notify_waiters()
+
+    for index, pull in enumerate(pulls):
+        pull.add_done_callback(partial(record_arrival, index))
+    is_complete = False
+    while not is_complete:
+        if pending_count and feature_count < MIN_BATCH_FEATURE_COUNT:
+            await arrivals.wait_for_notification(None)
+        feature_count, is_complete = 0, not pending_count
+        if any(models):
+            await apply_models(list(models))
 
 
 async def push_update(
