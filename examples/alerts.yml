@@ -102,13 +102,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The newest job of model {{ $labels.model }} ended without a certificate."
-      # Jobs run one at a time, so a queued job does not alert while another commits rounds.
+      # A job that waits for other jobs has no such series.
       - alert: DualgapTrainingStalled
-        expr: min without (instance, model) (dualgap_job_commit_age_seconds) > 300
+        expr: min without (instance) (dualgap_job_commit_age_seconds) > 300
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "No active job has committed a round for {{ $value | humanizeDuration }}."
+          summary: "The job of model {{ $labels.model }} has committed no round for {{ $value | humanizeDuration }}."
       # For daily retraining. Restrict the rule to the served models with {model=~"..."}.
       - alert: DualgapModelStale
         expr: min without (instance) (dualgap_model_certified_age_seconds) > 26 * 3600

@@ -43,7 +43,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [tasks.md](tasks.md) | The deadline of an attempt, and backup tasks for a late worker's rows | Current |
 | [shares.md](shares.md) | Shares, evictions, spare copies and which blocks move | Current |
 | [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Stripes are current; the rest is replaced by shares.md and tasks.md |
-| [job-queue.md](job-queue.md) | Priorities and penalty selection | Current |
+| [concurrent-jobs.md](concurrent-jobs.md) | Several jobs at once: state, admission, priorities and measurements | Current |
+| [job-queue.md](job-queue.md) | Priorities and penalty selection | Priorities are replaced by concurrent-jobs.md; the rest is current |
 | [round-overhead.md](round-overhead.md) | The fixed cost of a round | Current |
 | [worker-loading.md](worker-loading.md) | Importing and loading with many threads | Replaced by import-pipeline.md and worker-cache.md |
 | [stragglers.md](stragglers.md) | The first rules for slow workers | Replaced by scheduling.md, and then by shares.md and tasks.md |

@@ -6,6 +6,7 @@ cold         imports 168 hours, trains from zero, and waits for the readers.
 refresh      imports a peak hour, expires the oldest, trains warm, and waits for the readers.
 undisturbed  is a refresh without stragglers.
 preemption   is a refresh in which workers are killed during the job, and return empty.
+sharing      is a refresh beside 24 small models, which have 12% of its rows in total.
 audit        audits the certified version on the workers.
 
 docs/performance.md describes the presets, and how to use a cluster of several machines.

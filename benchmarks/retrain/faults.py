@@ -25,7 +25,7 @@ class FaultSchedule:
     stages: str = "cold,refresh,refresh,refresh,undisturbed,preemption,audit"
 
     def select_state(self, name: str, now: float, jobs: list[Job]) -> str:
-        """Each stage before the audit has one job, so jobs identifies the current stage."""
+        """jobs are those of the main model, of which each stage before the audit has one."""
         stages = self.stages.split(",")
         jobs = sorted(jobs, key=lambda job: job["submitted_at"])
         for stage, job in zip(stages, jobs, strict=False):

@@ -31,6 +31,7 @@ class Preset(FaultSchedule):
     ids_per_row: float = 0.68
     worker_ids_per_row: float = 2.45
     link_megabytes: float = 130.0
+    small_model_priority: int = -1
 
     @property
     def replica_count(self) -> int:

@@ -12,6 +12,9 @@ from benchmarks.retrain.readers import MODEL
 from dualgap.synthetic.log_schema import IMPORT_OPTIONS
 
 DATASET = "retrain"
+LABEL_COLUMNS = "click", "conversion"
+# It has 5.9% of the rows, so that the models of all markets and labels have 1e9 of 8.4e9.
+SMALL_MODEL_SLOT = "slot-19392a9ece239de7"
 Reply = dict[str, Any]
 
 
@@ -43,6 +46,8 @@ class Product:
 
     def import_hours(self, hours: range) -> Reply:
         options = [*IMPORT_OPTIONS, f"--features={self.preset.features}", "--on-workers"]
+        if "sharing" in self.preset.stages:
+            options[options.index("--attribute-columns=market")] += ",slot"
         if self.has_event_time:
             options += "--time-column=event_time", f"--window={WINDOW_HOURS}h"
         return self._run_command("import", *format_hours(hours), f"--dataset={DATASET}", *options)
@@ -61,6 +66,16 @@ class Product:
         options.append(f"--half-life={half_life}")
         return self._run_command("train", *options, *(["--warm-start"] if is_warm else []))
 
+    def train_small_model(self, market: str, label_column: str) -> Reply:
+        options = [f"--model={label_column}-{market}", f"--dataset={DATASET}", "--warm-start"]
+        options += f"--where=market={market}", f"--where=slot={SMALL_MODEL_SLOT}"
+        options += f"--label-column={label_column}", f"--half-life={HALF_LIFE_HOURS}h"
+        options.append(f"--priority={self.preset.small_model_priority}")
+        return self._run_command("train", *options, *self.train_options)
+
+    def count_active_jobs(self) -> int:
+        return len(self._get_resource("status")["active_jobs"])
+
     def audit_version(self) -> Reply:
         return self._run_command("audit", f"--model={MODEL}", "--version=certified", "--on-workers")
 
@@ -75,8 +90,11 @@ class Product:
             )
 
     def get_job(self, job_id: str) -> Reply:
+        return self._get_resource(f"jobs/{job_id}")
+
+    def _get_resource(self, path: str) -> Reply:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"{self.urls[0]}/v1/jobs/{job_id}", timeout=self.timeout) as response:
+        with opener.open(f"{self.urls[0]}/v1/{path}", timeout=self.timeout) as response:
             return json.load(response)
 
     def _count_partitions(self, hour_count: int) -> int:

@@ -1,20 +1,23 @@
 """The stages of the main job, each of which is a sequence of timed phases."""
 
 import contextlib
+import itertools
 import resource
 import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from benchmarks.retrain.monitor import Monitor
 from benchmarks.retrain.presets import WINDOW_HOURS
-from benchmarks.retrain.product import BenchmarkError, Product
+from benchmarks.retrain.product import LABEL_COLUMNS, BenchmarkError, Product
 from benchmarks.retrain.roofline import Cost, Roofline
+from dualgap.synthetic.log_schema import MARKETS
 
-STAGES = ("cold", "refresh", "undisturbed", "preemption", "audit")
-REFRESH_STAGES = STAGES[1:4]
+STAGES = ("cold", "refresh", "undisturbed", "preemption", "sharing", "audit")
+REFRESH_STAGES = STAGES[1:-1]
 # Byte counts arrive with the nodes' heartbeats, so a stage's last ones arrive after it.
 REPORT_DELAY_SECONDS = 1.5
 Result = dict[str, Any]
@@ -47,6 +50,8 @@ class Benchmark:
             if stage == "audit":
                 with self._measure_phase("audit", {}) as phase:
                     phase["gap"] = self._product.audit_version()["gap"]
+            elif stage == "sharing":
+                self._refresh_beside_small_models(result)
             else:
                 self._retrain_model(stage)
         except BenchmarkError as error:
@@ -59,6 +64,27 @@ class Benchmark:
         self._product.verify_window(self._window)
         if result["backward_reads"]:
             raise BenchmarkError(f"backward_reads={result['backward_reads']}")
+
+    def _refresh_beside_small_models(self, result: Result) -> None:
+        """The refresh starts once the first of them is active. Its core-seconds include theirs."""
+
+        def train_model(market: str, label_column: str) -> Result:
+            job = self._product.train_small_model(market, label_column)
+            return job | {"seconds": time.monotonic() - start_time}
+
+        start_time, pairs = time.monotonic(), list(itertools.product(MARKETS, LABEL_COLUMNS))
+        with ThreadPoolExecutor(len(pairs)) as executor:
+            futures = [executor.submit(train_model, *pair) for pair in pairs]
+            self._wait_until(
+                lambda: any(map(Future.done, futures)) or self._product.count_active_jobs() > 0,
+                "the submission of a small model",
+            )
+            result["refresh_start_seconds"] = time.monotonic() - start_time
+            self._retrain_model("sharing")
+            result["small_models"] = jobs = [future.result() for future in futures]
+        result["small_model_seconds"] = max(job["seconds"] for job in jobs)
+        for name in "train_seconds", "queued_seconds", "rounds":
+            result[f"max_small_model_{name}"] = max(job[name] for job in jobs)
 
     def _retrain_model(self, stage: str) -> None:
         is_warm, hours = stage != "cold", self._window

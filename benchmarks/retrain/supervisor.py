@@ -29,6 +29,7 @@ import psutil
 
 from benchmarks.retrain.faults import FaultSchedule, Job
 from benchmarks.retrain.options import add_field_options, apply_field_options
+from benchmarks.retrain.readers import MODEL
 
 SLOWDOWN = 5
 RUN_SECONDS = 0.004
@@ -77,7 +78,7 @@ class Supervisor:
                     contextlib.suppress(OSError, http.client.HTTPException),
                     opener.open(url, timeout=REQUEST_TIMEOUT_SECONDS) as response,
                 ):
-                    jobs = json.load(response)["jobs"]
+                    jobs = [job for job in json.load(response)["jobs"] if job["model"] == MODEL]
             self._state = schedule.select_state(self._name, now, jobs)
             time.sleep(JOB_POLL_SECONDS)
 

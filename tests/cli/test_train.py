@@ -69,6 +69,22 @@ def test_repeated_job_id_attaches_and_leaves_no_dataset(
     assert not (tmp_path / "model.npz").exists()
 
 
+def test_no_wait_exits_after_the_submission(run_on_cluster, shared_client, tmp_path, unique_name):
+    write_partitions(tmp_path / "rows", 2)
+    command = f"train rows --model {unique_name} --no-wait --json"
+    job_id = run_on_cluster(f"{command} --method cocoa+ --l2 1e-9 --gap 1e-30").fields["job"]
+    try:
+        (job,) = [
+            item for item in run_on_cluster("status --json").fields["jobs"] if item["id"] == job_id
+        ]
+        assert job["workers"] >= 1
+        assert not list_temporary_datasets(shared_client)
+    finally:
+        assert shared_client.cancel_job(job_id).state == "cancelled"
+    run_on_cluster(f"{command} --output model.npz", exit_status=2)
+    assert shared_client.wait_for_job(run_on_cluster(command).fields["job"]).state == "certified"
+
+
 def test_file_that_is_also_in_dataset_counts_once(run_on_cluster, tmp_path, unique_name):
     write_partitions(tmp_path / "rows", 3)
     run_on_cluster(f"import rows/part-0.libsvm --dataset {unique_name}")

@@ -5,10 +5,12 @@ import pytest
 
 from dualgap import Client, LocalCluster, create_job_options
 from dualgap.errors import InvalidInputError, NotCertifiedError, NotFoundError
+from dualgap.protocol.views import describe_job
 from tests.client.problems import compute_objective, create_problem
 from tests.helpers import wait_until
 
 PENALTIES = ["0.1/n", "100/n", "3/n", "1000/n"]
+ENDLESS = {"gap": 1e-30, "method": "cocoa+", "l2": 1e-9}
 TRAINING_ROWS, HOLDOUT_ROWS = create_problem(200, 60), create_problem(2000, 60, seed=1)
 
 
@@ -25,28 +27,22 @@ def compute_holdout_loss(model):
 def test_higher_priority_suspends_a_job_that_later_resumes(shared_client, unique_name):
     client, name = shared_client, unique_name
     client.import_matrix(name, *TRAINING_ROWS)
-    client.submit_job(create_job_options(name, name, name, gap=1e-30, method="cocoa+", l2=1e-9))
+    client.submit_job(create_job_options(name, name, name, **ENDLESS))
     try:
         wait_until(lambda: client.get_job(name).job.round_count > 3)
-        waiting = client.submit_job(create_job_options(f"{name}-equal", name)).options.job_id
-        observed = []
-
-        def observe_suspended_job(status):
-            job = client.get_job(name).job
-            if status.job.round_count and client.get_job(f"{name}-urgent").job.is_active:
-                observed.append((job.state, job.round_count))
-
-        version = client.train_model(
-            f"{name}-urgent",
-            name,
-            job_id=f"{name}-urgent",
-            priority=1,
-            gap=1e-10,
-            on_progress=observe_suspended_job,
-        )
-        assert version.certified
-        ((state, round_count),) = set(observed)
-        assert state == "queued"
+        assert client.train_model(f"{name}-equal", name).certified
+        assert client.get_job(name).job.queued_seconds == 0
+        urgent = create_job_options(f"{name}-urgent", name, f"{name}-urgent", priority=1, **ENDLESS)
+        client.submit_job(urgent)
+        max_round_count = client.get_job(name).job.round_count + 1
+        wait_until(lambda: client.get_job(name).job.wait_reason)
+        urgent_count = client.get_job(urgent.job_id).job.round_count
+        wait_until(lambda: client.get_job(urgent.job_id).job.round_count > urgent_count + 5)
+        job = client.get_job(name).job
+        assert (job.state, job.wait_reason.partition(":")[0]) == ("queued", "higher priority")
+        round_count = job.round_count
+        assert round_count <= max_round_count
+        client.cancel_job(urgent.job_id)
         wait_until(lambda: client.get_job(name).job.round_count > round_count + 1)
         status = client.get_job(name)
         assert status.job.state == "running"
@@ -54,7 +50,9 @@ def test_higher_priority_suspends_a_job_that_later_resumes(shared_client, unique
             status.job.round_count - 1,
             status.job.round_count,
         ]
-        assert client.cancel_job(waiting).round_count == 0
+        fields = describe_job(status.job)
+        assert 0 < fields["queued_seconds"] < status.job.elapsed_seconds
+        assert fields["train_seconds"] == status.job.elapsed_seconds - fields["queued_seconds"]
     finally:
         client.cancel_job(name)
     assert client.audit_version(name).is_match

@@ -86,7 +86,7 @@ def test_late_heartbeat_replies_do_not_fail_a_job(monkeypatch, role, worker_coun
         digest = SEGMENT
         if role == "server":
             (leader,) = simulation.cluster.list_leaders()
-            digest = leader.node._leader._jobs.runner.workers.manifest.plan
+            digest = leader.node._leader._jobs.list_runners()[0].workers.manifest.plan
         (replica,) = (server for server in servers if digest in get_index_entries(server))
         bus.rules.append(delay_reply)
         for machine in machines:

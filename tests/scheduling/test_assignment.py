@@ -118,9 +118,8 @@ def test_moved_window_loads_only_new_blocks_and_those_of_an_emptied_worker():
     shares, history = create_shares(10), WorkerHistory()
     workers = {key: NodeIdentity(key, "worker", key, "", "1") for key in shares}
     before = create_assignment(old_table, shares).owned_blocks
-    for worker_id, block_ids in before.items():
-        history.record_blocks(workers[worker_id], old_table.keys[list(block_ids)])
-    recorded = [(worker.node_id, ids) for worker, ids in history.take_blocks(table).items()]
+    history.record_placement(old_table, {workers[key]: ids for key, ids in before.items()})
+    recorded = [(worker.node_id, ids) for worker, ids in history.find_blocks(table).items()]
     after = create_assignment(table, shares, recorded, copies=recorded[1:]).owned_blocks
     for worker_id in list(shares)[1:]:
         kept_ids = {key - 400 for key in before[worker_id] if key >= 400}

@@ -265,6 +265,32 @@ def add_feature_sets(scenario):
     )
 
 
+def add_concurrent_jobs(scenario):
+    """Several models train at once, with priorities, on few workers each, which faults then hit."""
+    generator = random.Random(f"concurrent_jobs/{scenario.seed}")
+    faults = tuple(
+        replace(
+            _generate_fault(generator, ("kill", "pause", "slowdown", "termination"), FAULT_SECONDS),
+            trigger=generator.choice(["LoadBlocks", "RunAttempt", "RunAttempt"]),
+            target="receiver",
+        )
+        for _ in range(generator.randint(1, 4))
+    )
+    constants = {
+        "scheduling.admission.MAX_JOBS_PER_WORKER": generator.choice([1, 2, 8, 8]),
+        "scheduling.admission.MIN_WORKER_COUNT": generator.choice([1, 2]),
+        "training.memory.MAX_RETAINED_JOB_COUNT": generator.choice([1, 32]),
+        "coordinator.jobs.job_admission.EVICTION_TIMEOUT": generator.choice([0.0, 30.0]),
+    }
+    return replace(
+        scenario,
+        worker_count=generator.randint(2, 6),
+        activities=(*scenario.activities, *["train_small_model"] * generator.randint(2, 5)),
+        constants=scenario.constants | constants,
+        fault_sequences=(*scenario.fault_sequences, faults),
+    )
+
+
 def remove_replicas(scenario):
     """Use one replica, as with SQLite, and add the faults that its witnesses must handle."""
     generator = random.Random(f"single_replica/{scenario.seed}")
@@ -295,6 +321,7 @@ EXTENSIONS = {
     "stragglers": add_stragglers,
     "event_time": add_event_time,
     "feature_sets": add_feature_sets,
+    "concurrent_jobs": add_concurrent_jobs,
 }
 
 

@@ -1,7 +1,5 @@
 """The error feedback on a simulated cluster, whose checker audits every committed round."""
 
-import asyncio
-
 import pytest
 
 from dualgap.coordinator.jobs.job_runner import JobRunner
@@ -45,7 +43,8 @@ def run_job(monkeypatch, omitted_rounds, interrupt_job=None):
             steps[manifest.round] = manifest.step
         if interrupt_job and manifest.round == INTERRUPTED_ROUND and not blocked_runners:
             blocked_runners.append(runner)
-            await asyncio.Event().wait()
+            await wait_until(lambda: states[-1].find_job("urgent"))
+            return  # The runner is suspended before its next round. A restart ends it earlier.
         await run_round(runner, *arguments)
 
     def omit_report(attempt, worker_id, result):
@@ -93,7 +92,8 @@ def test_omitted_slopes_are_pending_and_added_in_the_next_pass(monkeypatch):
 def test_suspended_job_keeps_its_feedback_and_the_last_updates(monkeypatch, omitted_rounds):
     steps, passes = run_job(monkeypatch, omitted_rounds, suspend_job)
     assert list_pending_rounds(steps) == sorted(omitted_rounds)
-    assert passes[5].count((True, True)) == len(passes[5]) - bool(omitted_rounds) > 0
+    has_omission = bool(omitted_rounds)
+    assert passes[5].count((has_omission, True)) == len(passes[5]) - has_omission > 0
 
 
 def test_new_leader_has_feedback_from_its_second_round(monkeypatch):

@@ -1,7 +1,5 @@
 """Versions of a job in which every pass leaves some rows unevaluated."""
 
-import asyncio
-
 import pytest
 from msgspec.structs import replace
 
@@ -26,13 +24,14 @@ async def run_higher_priority_job(simulation):
 
 @pytest.mark.parametrize("interrupt_job", [None, restart_leader, run_higher_priority_job])
 def test_every_fifth_model_is_evaluated_and_published(monkeypatch, interrupt_job):
-    """interrupt_job replaces the runner after round 4, which follows two unevaluated models."""
+    """interrupt_job stops the runner after round 4, which follows two unevaluated models."""
     accept_report, run_round, blocked_runners = Attempt.accept_report, JobRunner._run_round, []
 
     async def block_first_runner(runner, *arguments):
         if interrupt_job and runner.job.round_count == 4 and not blocked_runners:
             blocked_runners.append(runner)
-            await asyncio.Event().wait()
+            await wait_until(lambda: states[-1].find_job("urgent"))
+            return  # The runner is suspended before its next round. A restart ends it earlier.
         await run_round(runner, *arguments)
 
     def accept_partial_report(attempt, worker_id, result):

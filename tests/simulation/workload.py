@@ -48,6 +48,7 @@ class Workload:
             "delay_submission": self._delay_submission,
             "configure_models": self._configure_models,
             "slide_window": self._slide_window,
+            "train_small_model": self._train_small_model,
         }
         await gather_results(activities[name]() for name in self._scenario.activities)
 
@@ -162,6 +163,17 @@ class Workload:
             if self._random.random() < 0.5:
                 request = api.PromoteVersion("production", "staging", "certified")
                 await self._client.send_change(request)
+
+    async def _train_small_model(self):
+        """Train a model of its own, and then start warm from it, on the same or on other rows."""
+        random, model = self._random, f"small-{next(self._counter)}"
+        datasets = DATASETS[:1]
+        if random.random() < 0.5:
+            await self._import_partitions(model, self._scenario.initial_partitions[-1:])
+            datasets = (model,)
+        for _ in range(2):
+            options, priority = self._create_options(model), random.choice([0, 0, 0, 0, 1, -1])
+            await self._run_job(replace(options, datasets=datasets, priority=priority))
 
     async def _slide_window(self):
         """Each warm start adds a partition, subtracts one, and both adds and subtracts another."""

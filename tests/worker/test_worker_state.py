@@ -15,6 +15,7 @@ import pytest
 from benchmarks.simulation import create_job
 from dualgap.errors import DualgapError
 from dualgap.model.objective import Objective
+from dualgap.operations.block_groups import pack_block
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.rows.matrices import create_rows
@@ -29,7 +30,7 @@ from dualgap.solver.local import (
     shard_features,
     worker_solver,
 )
-from dualgap.solver.local.block_table import PackedBlock, pack_rows
+from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.steps import plan_step
 from dualgap.training.manifest import enumerate_blocks
 from dualgap.training.messages import PreloadBlocks
@@ -42,7 +43,7 @@ from tests.simulation.scenario import Scenario, generate_scenario
 from tests.simulation.violations import Violation
 
 STEPS = [
-    (open_blocks, "PackedBlock"),
+    (open_blocks, "pack_block"),
     (feature_space, "NumberingBuilder"),
     (feature_space, "find_feature_ranks"),
     (feature_space, "create_table"),
@@ -207,11 +208,11 @@ def test_discarded_rows_are_freed_before_they_are_read_again(monkeypatch):
     blocks, counts = weakref.WeakSet(), []
 
     def record_block(*arguments):
-        blocks.add(result := PackedBlock(*arguments))
+        blocks.add(result := pack_block(*arguments))
         counts.append(len(blocks))
         return result
 
-    monkeypatch.setattr(open_blocks, "PackedBlock", record_block)
+    monkeypatch.setattr(open_blocks, "pack_block", record_block)
     fail_after_call(monkeypatch, pass_runner, "visit_tiles", 1)
     run_job()
     assert counts == 2 * list(range(1, len(counts) // 2 + 1))
@@ -222,19 +223,19 @@ def test_cancelled_load_leaves_only_whole_blocks(monkeypatch, has_failure):
     async def cancel_preload(worker):
         request = PreloadBlocks(list_blocks("p0", "p1"))
         task = asyncio.create_task(worker._preload_blocks(request))
-        create_block = open_blocks.PackedBlock
+        create_block = open_blocks.pack_block
 
         def cancel_task(*arguments):
             task.cancel()
             return create_block(*arguments)
 
-        monkeypatch.setattr(open_blocks, "PackedBlock", cancel_task)
+        monkeypatch.setattr(open_blocks, "pack_block", cancel_task)
         with contextlib.suppress(asyncio.CancelledError):
             await task
         assert task.cancelled()
 
     if has_failure:
-        fail_after_call(monkeypatch, open_blocks, "PackedBlock", 1)
+        fail_after_call(monkeypatch, open_blocks, "pack_block", 1)
     assert run_job(cancel_preload) == []
 
 
@@ -242,13 +243,13 @@ def change_tile(monkeypatch):
     """A page changes after its block has been verified."""
     counter = itertools.count()
 
-    def create_block(content, dictionary):
+    def create_block(block, stored):
         if next(counter) == 1:
-            content = bytearray(content)
-            content[-9] ^= 1
-        return PackedBlock(content, dictionary)
+            stored = stored._replace(content=bytearray(stored.content))
+            stored.content[-9] ^= 1
+        return pack_block(block, stored)
 
-    monkeypatch.setattr(open_blocks, "PackedBlock", create_block)
+    monkeypatch.setattr(open_blocks, "pack_block", create_block)
 
 
 def omit_blocks_from_numbering(monkeypatch):

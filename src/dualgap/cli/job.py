@@ -14,7 +14,16 @@ ACTIONS = {
     "show": "show a job's gap history, phase times, slowest workers and unevaluated blocks",
     "cancel": "end a job; its committed versions remain",
 }
-JOB_COLUMNS = ("id", "model", "state", "rounds", "gap", "train_seconds", "submitted_at")
+JOB_COLUMNS = (
+    "id",
+    "model",
+    "state",
+    "rounds",
+    "gap",
+    "train_seconds",
+    "submitted_at",
+    "wait_reason",
+)
 MAX_SHOWN_ROUNDS = 40
 MAX_SHOWN_WORKERS = 5
 

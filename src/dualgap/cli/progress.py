@@ -69,7 +69,7 @@ class JobProgress:
 
 def _explain_wait(status: JobStatus) -> str:
     causes = [
-        "queued" if status.job.state == "queued" else None,
+        f"queued for {status.job.wait_reason}" if status.job.wait_reason else None,
         f"loading {status.unloaded_block_count} blocks" if status.unloaded_block_count else None,
         status.last_error,
     ]

@@ -9,6 +9,7 @@ from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.views import describe_job, get_node_state
 
 NODE_COLUMNS = ("id", "role", "state", "address", "zone", "free_disk_bytes", "block_count")
+ACTIVE_JOB_COLUMNS = (*JOB_COLUMNS[:-1], "workers", JOB_COLUMNS[-1])
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,13 +31,17 @@ def run_command(arguments: argparse.Namespace) -> None:
         {"role": "metadata", "state": get_node_state(node), "address": node.address}
         for node in status.metadata_nodes
     ]
-    jobs = list(map(describe_job, status.active_jobs))
+    worker_counts = {key: item.worker_count for key, item in status.job_progress.items()}
+    jobs = [
+        describe_job(job) | {"workers": worker_counts.get(job.options.job_id)}
+        for job in status.active_jobs
+    ]
     if arguments.json:
         print_json({**fields, "nodes": nodes, "metadata_nodes": metadata_nodes, "jobs": jobs})
         return
     print_record({**fields, "active_jobs": len(jobs)}, is_json=False)
     nodes += [dict.fromkeys(NODE_COLUMNS) | node for node in metadata_nodes]
-    for records, columns in ((nodes, NODE_COLUMNS), (jobs, JOB_COLUMNS)):
+    for records, columns in ((nodes, NODE_COLUMNS), (jobs, ACTIVE_JOB_COLUMNS)):
         if records:
             print()
             print_table(records, columns)

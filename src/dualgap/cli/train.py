@@ -97,6 +97,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--method", choices=("anchored", "cocoa+"), help="default: anchored")
     add("--warm-start", action="store_true", help="start from the model's certified version")
     add("--priority", type=int, metavar="N", help="suspend jobs of a lower priority (default: 0)")
+    add("--no-wait", action="store_true", help="print the job and exit once it is submitted")
     add("--job-id", metavar="ID", help="repeat it with the same options to attach to the job")
     add(
         "--expected-partitions",
@@ -119,6 +120,10 @@ def run_command(arguments: argparse.Namespace) -> None:
     with _submit_job(arguments, options, is_temporary) as (client, job_id):
         import_seconds = time.monotonic() - start_time if arguments.files else 0.0
         print_message(f"submitted job {job_id}")
+        if arguments.no_wait:
+            fields = {"job": job_id, "model": options.model, "import_seconds": import_seconds}
+            print_record(fields, arguments.json)
+            return
         try:
             with display_progress() as on_progress:
                 job = client.wait_for_job(job_id, on_progress)
@@ -154,6 +159,7 @@ def describe_result(job: Job, import_seconds: float, output: Path | None) -> dic
         "certified": job.state == "certified",
         **{name: fields[name] for name in ("reason", "gap", "primal", "dual", "rounds")},
         "train_seconds": fields["train_seconds"],
+        "queued_seconds": fields["queued_seconds"],
         "import_seconds": import_seconds,
         "bytes_sent": fields["bytes_sent"],
         "output": None if output is None else str(output),
@@ -183,6 +189,8 @@ def _validate_arguments(
         raise InvalidInputError(
             "--dataset, --validation-dataset and --warm-start require --cluster"
         )
+    if arguments.no_wait and (is_temporary or output):
+        raise InvalidInputError("--no-wait requires --cluster and excludes --output")
     if not arguments.files:
         if not arguments.dataset:
             raise InvalidInputError("no input: pass FILE arguments or --dataset")

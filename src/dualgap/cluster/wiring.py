@@ -21,6 +21,7 @@ from dualgap.node.context import NodeContext
 from dualgap.node.readiness import CheckReadiness
 from dualgap.runtime.parallel import count_cores
 from dualgap.runtime.tasks import TaskSet
+from dualgap.scheduling.admission import MAX_JOBS_PER_WORKER
 from dualgap.server import http as server_http
 from dualgap.server.node import Server
 from dualgap.storage.cache_files import CacheDisk
@@ -38,7 +39,7 @@ from dualgap.transport.tls import load_tls
 from dualgap.worker.node import Worker
 
 # Threads beyond one per core, so that a long computation does not block every short one.
-SPARE_THREAD_COUNTS = {"coordinator": 2, "server": 0, "worker": 2}
+SPARE_THREAD_COUNTS = {"coordinator": 2, "server": 0, "worker": 2 + MAX_JOBS_PER_WORKER}
 # The interpreter, the kernels and the buffers.
 WORKER_PROCESS_BYTES = 300 * 10**6
 

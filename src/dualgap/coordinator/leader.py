@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import functools
 from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 from typing import Any
+from weakref import WeakValueDictionary
 
 from dualgap.coordinator.dataset_queue import DatasetQueue
 from dualgap.coordinator.jobs.job_queue import JobQueue
@@ -68,6 +70,7 @@ class Leader:
         self._identities = IdentityMigration(term, self._operations.run_exclusively)
         self._file_workers = FileWorkers(term)
         self._dataset_queue = DatasetQueue()
+        self._submission_locks = WeakValueDictionary[int, asyncio.Lock]()
         self._removal_deadline = 0.0
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
@@ -104,7 +107,7 @@ class Leader:
         if has_joined and heartbeat.identity.role == "server":
             self._update_server_set()
             await self._term.writer.register.add_members([node_id], self._server_set)
-        has_server_set, runner = heartbeat.server_set_id == self._server_set_id, self._jobs.runner
+        has_server_set = heartbeat.server_set_id == self._server_set_id
         return HeartbeatReply(
             self._membership.get_heartbeat_seconds(),
             self._term.list_running_jobs(),
@@ -112,7 +115,7 @@ class Leader:
             None if has_server_set else self._server_set,
             self._term.writer.register.cluster_id,
             throughput.get_speed(node_id),
-            runner is not None and runner.workers.needs_worker(node_id),
+            any(runner.workers.needs_worker(node_id) for runner in self._jobs.list_runners()),
         )
 
     async def handle_request(self, request: Request[Any]) -> Any:
@@ -147,12 +150,15 @@ class Leader:
         assert isinstance(request, api.Change)
         operations = self._operations
         handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)
+        queue: AbstractAsyncContextManager[None] = self._dataset_queue.admit_request(request)
         if isinstance(request, api.SubmitJob):
             if not await self._identities.hash_partitions(request.options.datasets):
                 raise UnavailableError("the leader is still reading the rows of an earlier release")
             overlap_check = await operations.prepare_submission(request)
             handler = functools.partial(handler, overlap_check=overlap_check)
-        async with self._dataset_queue.admit_request(request):
+            # Planning takes long, so other changes wait for one submission of each priority.
+            queue = self._submission_locks.setdefault(request.options.priority, asyncio.Lock())
+        async with queue:
             return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
 
     async def _wait_for_node(self, node_id: str) -> None:
@@ -175,11 +181,10 @@ class Leader:
         await map_concurrently(notify_node, addresses, MAX_ANNOUNCEMENT_COUNT)
 
     def _is_busy(self) -> bool:
-        return self._jobs.runner is not None or self._preloader.is_active()
+        return bool(self._jobs.list_runners()) or self._preloader.is_active()
 
     def _is_round_overdue(self) -> bool:
-        runner = self._jobs.runner
-        return runner is not None and self._membership.time > runner.overdue_time
+        return any(self._membership.time > item.overdue_time for item in self._jobs.list_runners())
 
     async def _run_clock(self) -> None:
         while not self._term.writer.is_fenced:
@@ -239,6 +244,7 @@ class Leader:
             job_elapsed_seconds={
                 job.options.job_id: self._term.get_elapsed_seconds(job) for job in jobs
             },
+            job_progress={job.options.job_id: self._jobs.get_progress(job) for job in jobs},
         )
 
     def _get_stored_byte_count(self, report: MaintenanceReport) -> int | None:
@@ -248,9 +254,8 @@ class Leader:
         return report.stored_byte_count if is_known else None
 
     def _get_node_status(self, member: Member) -> api.NodeStatus:
-        identity, runner = member.identity, self._jobs.runner
-        owned_blocks = runner.workers.scheduler.owned_blocks if runner else {}
-        shares = runner.workers.shares if runner else {}
+        identity, node_id = member.identity, member.identity.node_id
+        pools = [runner.workers for runner in self._jobs.list_runners()]
         return api.NodeStatus(
             node_id=identity.node_id,
             role=identity.role,
@@ -262,7 +267,7 @@ class Leader:
             free_byte_count=member.load.free_byte_count,
             sent_byte_count=member.sent_byte_count or 0,
             received_byte_count=member.received_byte_count,
-            block_count=len(owned_blocks.get(identity.node_id, ())),
-            is_slow=shares.get(identity.node_id, 1.0) < SLOW_SHARE,
+            block_count=sum(len(pool.scheduler.owned_blocks.get(node_id, ())) for pool in pools),
+            is_slow=any(pool.shares.get(node_id, 1.0) < SLOW_SHARE for pool in pools),
             is_writable=member.load.is_writable,
         )

@@ -61,7 +61,7 @@ class CountResponses(Request[int], frozen=True):
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
-    """block_count is the number of the running job's blocks that a worker owns and has loaded.
+    """block_count is the number of the running jobs' blocks that a worker owns and has loaded.
 
     A suspended node has failed recently and is given no work until its backoff ends.
     """
@@ -88,6 +88,21 @@ class MetadataNodeStatus(msgspec.Struct, frozen=True):
     is_live: bool
 
 
+class JobProgress(msgspec.Struct, frozen=True):
+    """The leader's view of an active job.
+
+    idle_seconds is the time since its last commit or wait, or else since the leader's election.
+    has_recent_round means that it has committed a round since it last loaded its rows.
+    unloaded_block_count and last_error describe a running job that is not committing rounds.
+    """
+
+    worker_count: int = 0
+    idle_seconds: float = 0.0
+    has_recent_round: bool = False
+    unloaded_block_count: int = 0
+    last_error: str | None = None
+
+
 class ClusterStatus(msgspec.Struct, frozen=True):
     """The blob figures come from the last storage scan.
 
@@ -108,6 +123,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     active_jobs: tuple[Job, ...]
     metadata_nodes: tuple[MetadataNodeStatus, ...] = ()
     job_elapsed_seconds: dict[str, float] = {}
+    job_progress: dict[str, JobProgress] = {}
 
 
 class GetStatus(Request[ClusterStatus], frozen=True):

@@ -301,6 +301,8 @@ class Job(msgspec.Struct, frozen=True):
     unpublished_gap is that of the last evaluated model, if that has diverged and so has no version.
     is_dual_bound_stale means that evaluated_version precedes a cold restart or recomputed sums.
     unevaluated_model_count counts the consecutive partly evaluated models that precede head.
+    queued_seconds is the part of elapsed_seconds in which it waited for other jobs. With a
+    wait_reason, which has the form "KIND: DETAIL", it has also waited since elapsed_seconds.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until
     then it holds its datasets. is_validating means that head is a certified candidate.
@@ -329,6 +331,8 @@ class Job(msgspec.Struct, frozen=True):
     unpublished_gap: float | None = msgspec.field(default=None, name="withheld_gap")
     is_dual_bound_stale: bool = False
     unevaluated_model_count: int = 0
+    queued_seconds: float = 0.0
+    wait_reason: str | None = None
 
     def get_dual_bound_version(self) -> Version | None:
         """Return the version that has the best dual bound of the plan of head."""

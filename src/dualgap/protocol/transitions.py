@@ -186,6 +186,7 @@ def finish_job(
     root: Root, job_id: str, state: JobState, reason: str, elapsed_seconds: float
 ) -> Root:
     """End a job, or the training of its candidate. A job that has ended keeps its result."""
+    root = set_wait_reason(root, job_id, None, elapsed_seconds)
     job = find_job(root, job_id)
     if job is None or not job.is_active:
         return root
@@ -198,11 +199,20 @@ def finish_job(
     return replace_job(root, replace(job, datasets={}, best_version=None, is_validating=False))
 
 
-def suspend_other_jobs(root: Root, job_id: str) -> Root:
-    for job in root.jobs:
-        if job.state == "running" and job.options.job_id != job_id:
-            root = replace_job(root, replace(job, state="queued"))
-    return root
+def set_wait_reason(root: Root, job_id: str, reason: str | None, elapsed_seconds: float) -> Root:
+    """Begin, continue or, with None, end a wait. A job stays queued until its first round."""
+    job = find_job(root, job_id)
+    if job is None or not job.is_active or job.wait_reason == reason:
+        return root
+    seconds = max(0.0, elapsed_seconds - job.elapsed_seconds)
+    job = replace(
+        job,
+        state="running" if job.round_count and reason is None else "queued",
+        elapsed_seconds=job.elapsed_seconds + seconds,
+        queued_seconds=job.queued_seconds + (seconds if job.wait_reason else 0.0),
+        wait_reason=reason,
+    )
+    return replace_job(root, job)
 
 
 def sample_rounds(rounds: Iterable[RoundRecord], last_round: int) -> tuple[RoundRecord, ...]:
@@ -310,6 +320,7 @@ def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: Ro
     job = replace(
         job,
         state="running",
+        wait_reason=None,
         head=head,
         round_count=record.round,
         round_sequence=root.sequence,

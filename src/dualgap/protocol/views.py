@@ -32,6 +32,13 @@ def get_node_state(node: NodeStatus | MetadataNodeStatus) -> NodeState:
     return "suspended" if node.is_suspended else "available"
 
 
+def get_wait_reason(job: Job) -> str | None:
+    """Return why job is queued. The part before the colon is one of few values."""
+    if job.state != "queued":
+        return None
+    return job.wait_reason or "first round: it has started"
+
+
 def describe_job(job: Job) -> dict[str, Any]:
     """version, gap, primal and dual belong to the last version that was evaluated completely."""
     version = job.evaluated_version
@@ -40,6 +47,7 @@ def describe_job(job: Job) -> dict[str, Any]:
         "model": job.options.model,
         "state": job.state,
         "reason": job.reason,
+        "wait_reason": get_wait_reason(job),
         "rounds": job.round_count,
         "version": (version.version or None) if version else None,
         "gap": version.gap if version else None,
@@ -47,7 +55,8 @@ def describe_job(job: Job) -> dict[str, Any]:
         "dual": version.dual if version else None,
         "warm_start_version": job.warm_start_version,
         "submitted_at": job.submitted_at,
-        "train_seconds": job.elapsed_seconds,
+        "train_seconds": max(0.0, job.elapsed_seconds - job.queued_seconds),
+        "queued_seconds": job.queued_seconds,
         "bytes_sent": job.sent_byte_count,
         "options": msgspec.to_builtins(asdict(job.options)),
         "candidates": msgspec.to_builtins(job.candidates),

@@ -2,9 +2,11 @@
 
 import math
 import statistics
+from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from dualgap.scheduling.job_slots import OPERATION
 from dualgap.scheduling.throughput import NOISE_SECONDS
 from dualgap.scheduling.timing import Timing, compute_deadline, count_quorum, extrapolate_seconds
 from dualgap.solver.parameters import StepKind
@@ -27,7 +29,8 @@ class AttemptTimes:
     """All times are seconds since the attempt's start.
 
     An owner's weight, at least 1, is its work relative to the median. owner_count includes the
-    owners without a selected block.
+    owners without a selected block. job_counts has the number of other jobs and operations of each
+    worker that has had more than the rest, which multiplies its weight.
     """
 
     def __init__(
@@ -35,12 +38,31 @@ class AttemptTimes:
     ) -> None:
         self._attempt, self._timing = attempt, timing
         self._weights, self._owner_count = weights, owner_count
+        self.job_counts = Counter[str]()
+        self._neighbors: dict[str, set[str]] = {}
         self._owner_seconds: list[float] = []
         self._sending_seconds: list[float] = []
         self._backup_seconds: list[float] = []
         self._start_times: dict[str, float] = {}
         self._report_times: dict[str, float] = {}
         self._last_report_time = self._obstruction_time = 0.0
+
+    @property
+    def is_shared(self) -> bool:
+        return bool(self._neighbors)
+
+    def record_neighbors(self, neighbors: Mapping[str, set[str]]) -> bool:
+        """Note the workers that other jobs use now. Return whether any of that is new."""
+        if all(ids <= self._neighbors.get(name, set()) for name, ids in neighbors.items()):
+            return False
+        for name, ids in neighbors.items():
+            self._neighbors.setdefault(name, set()).update(ids)
+        self.job_counts.clear()
+        for name, ids in self._neighbors.items():
+            # A job on all workers delays them equally. An operation does not.
+            if name == OPERATION or not ids >= self._attempt.groups.keys():
+                self.job_counts.update(ids)
+        return True
 
     def record_start(self, task_id: str, time: float) -> None:
         self._start_times[task_id] = time
@@ -64,7 +86,8 @@ class AttemptTimes:
         pending = [key for key in attempt.pending_tasks if key in attempt.groups]
         if not pending or count - len(pending) < count_quorum(count):
             return Deadlines()
-        median = self._estimate_median(len(pending)) * max(self._weights[key] for key in pending)
+        weight = max(self._weights[key] * (1 + self.job_counts[key]) for key in pending)
+        median = self._estimate_median(len(pending)) * weight
         deadline = compute_deadline(median, len(pending), count)
         limit = max(deadline, SCAN_LIMIT_FACTOR * median + NOISE_SECONDS)
         if request.phase != "pass":
@@ -95,7 +118,9 @@ class AttemptTimes:
             key
             for key in task_ids
             if attempt.tasks[key].worker_id not in attempt.pending_tasks
-            and time > max(self._get_start_time(key) + timeout, 2 * self._obstruction_time)
+            and time > 2 * self._obstruction_time
+            and time - self._get_start_time(key)
+            > timeout * (1 + self.job_counts[attempt.tasks[key].worker_id])
         ]
 
     def _estimate_median(self, pending_count: int) -> float:

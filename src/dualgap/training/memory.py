@@ -120,11 +120,13 @@ def _sum_space(workers: Collection[NodeIdentity]) -> float:
     return sum_memory(workers) + sum(sizes)
 
 
-def compute_shard_capacity(problem: Problem, server: NodeIdentity) -> int:
-    """Return how many of the shards fit the memory of server."""
+def compute_shard_capacity(problem: Problem, server: NodeIdentity, used_bytes: float = 0) -> int:
+    """Return how many of the shards fit the memory of server, apart from used_bytes."""
     if not (server.memory_byte_count and (shard_bytes := estimate_shard_bytes(problem))):
         return problem.shard_count
-    return min(problem.shard_count, int(server.memory_byte_count // shard_bytes))
+    return min(
+        problem.shard_count, int(max(0, server.memory_byte_count - used_bytes) // shard_bytes)
+    )
 
 
 def find_shard_shortage(problem: Problem, servers: Collection[NodeIdentity]) -> str | None:

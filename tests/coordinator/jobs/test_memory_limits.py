@@ -275,9 +275,9 @@ def test_selection_survives_a_short_drain_between_its_candidates(monkeypatch):
     cluster = SmallCluster(monkeypatch, {"worker": 0.7 * count_row_bytes("large")}, worker_count=2)
     evaluate_dataset, states = model_selection.evaluate_dataset, cluster.simulation.history.states
 
-    async def evaluate_until_drain(*arguments):
+    async def evaluate_until_drain(*arguments, **options):
         await wait_until(lambda: states[-1].root.drained_nodes or cluster.get_job().candidate_index)
-        return await evaluate_dataset(*arguments)
+        return await evaluate_dataset(*arguments, **options)
 
     async def drain_worker():
         client = cluster.simulation.client

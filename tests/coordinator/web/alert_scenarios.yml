@@ -11,7 +11,7 @@ tests:
       - {series: 'dualgap_version_reads_total{instance="a",result="ok"}', values: 0+90x20}
       - {series: 'dualgap_version_reads_total{instance="a",result="refused"}', values: 0+10x20}
       - {series: 'dualgap_version_reads_total{instance="b",result="refused"}', values: 0x20}
-      - {series: 'dualgap_job_commit_age_seconds{instance="a",model="queued"}', values: 900+60x40}
+      - {series: 'dualgap_job_commit_age_seconds{instance="a",model="healthy"}', values: 1x40}
       - {series: 'dualgap_job_commit_age_seconds{instance="a",model="running"}', values: 0x19 0+60x20}
       - {series: 'dualgap_nodes{instance="a",role="metadata",state="absent"}', values: 0x9 1x10}
     alert_rule_test:
@@ -41,5 +41,5 @@ tests:
       - alertname: DualgapTrainingStalled
         eval_time: 40m
         exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations: {summary: "No active job has committed a round for 20m 0s."}
+          - exp_labels: {severity: warning, model: running}
+            exp_annotations: {summary: "The job of model running has committed no round for 20m 0s."}

@@ -1,5 +1,6 @@
 """The dashboard in headless Chromium."""
 
+import contextlib
 import json
 import math
 import re
@@ -132,7 +133,11 @@ def test_a_dead_server_is_an_outage_also_for_a_new_page(page):
         expect(page.locator("#health")).to_contain_text("Models cannot be read")
         expect(page.locator("#job .stale-note")).to_have_text(re.compile(r"^As of .* ago"))
         page.reload()
-        expect(page.locator("#health")).to_contain_text("Models cannot be read")
+        expect(page.locator("#health")).to_have_text("Outage. No leader. Models cannot be read")
+        page.locator("#errors summary").click()
+        expect(page.locator("#error-list")).to_contain_text("server")
+        errors = page.locator("#error-list li").all_inner_texts()
+        assert len(errors) == len(set(errors))
         expect(page.locator("#job .stale-note")).to_have_text("Unknown until the cluster answers")
         expect(page.locator("#job-message")).to_be_empty()
         cluster.restart_nodes(["server-0"])
@@ -200,6 +205,40 @@ def test_a_phone_shows_long_names_and_every_absent_worker(page, url, served_stat
         assert element.evaluate("element => element.scrollWidth <= element.clientWidth")
     page.locator("#nodes").scroll_into_view_if_needed()
     expect(page.locator("#health")).to_be_in_viewport()
+
+
+def test_a_phone_shows_the_served_version_beside_a_long_model_name(page, url, served_state):
+    model = next(
+        item for item in served_state["sections"]["models"]["content"] if item["certified"]
+    )
+    model["certified"]["version"] = 12345
+    set_section(served_state, "models", [model | {"name": "click_through_rate_" * 6}])
+    page.set_viewport_size({"width": 390, "height": 700})
+    page.goto(url)
+    link = page.locator("#models").get_by_role("link", name="12345").bounding_box()
+    visible = page.locator(".scrollable:has(#models)").bounding_box()
+    assert link["x"] + link["width"] <= visible["x"] + visible["width"]
+
+
+def test_the_list_shows_every_running_job_and_why_others_wait(page, url, client, running_job):
+    def submit_job(suffix, priority):
+        name = f"{running_job}-{suffix}"
+        body = {"id": name, "model": name, "priority": priority, **ENDLESS_JOB_FIELDS}
+        send_request("POST", f"{url}/v1/jobs", body).parse_json()
+        stack.callback(client.cancel_job, name)
+        return page.locator("#jobs tr", has=page.get_by_role("link", name=name, exact=True))
+
+    page.goto(url)
+    with contextlib.ExitStack() as stack:
+        equal, lower = submit_job("equal", 0), submit_job("lower", -1)
+        expect(page.locator("#jobs .running")).to_have_count(2)
+        expect(equal.locator("td").nth(-2)).to_have_text("2")
+        expect(lower.locator(".state")).to_have_text("queued")
+        submit_job("urgent", 1)
+        expect(equal.locator(".state")).to_have_text("suspended")
+        expect(equal).to_contain_text(f"higher priority: job {running_job}-urgent")
+        expect(page.locator("#job-title")).to_have_text(f"Job {running_job}-urgent")
+        expect(page.locator("#health")).to_have_text("Healthy")
 
 
 def test_every_job_is_listed_and_updates_keep_focus_selection_and_clicks(page, url, served_state):

@@ -31,7 +31,7 @@ def create_job(round_times, gaps=(1.0, 0.1, 0.01), options=None, **fields):
 
 async def encode_state(job, wall_time, status):
     coordinator = mock.AsyncMock(context=mock.Mock(get_wall_time=lambda: wall_time))
-    coordinator.call_leader.side_effect = [status, api.JobStatus(job, ())]
+    coordinator.call_leader.return_value = status
     coordinator.reader.read_root.return_value = Root(jobs=(job,))
     coordinator.reader.read_archived_jobs.return_value = ()
     coordinator.reader.read_rounds.return_value = job.recent_rounds
@@ -93,6 +93,21 @@ def test_a_coordinator_whose_clock_is_ahead_reports_no_stall(page, show_job):
     show_job(create_job([2, 4, 6]), 3608, job_elapsed_seconds={"job": 8.0})
     figures = [get_figure(page, name).inner_text() for name in ("State", "Time", "Last round")]
     assert figures == ["running", "8\xa0s", "2\xa0s ago"]
+
+
+def test_the_first_round_after_a_restart_is_no_stall(page, show_job):
+    progress = {"job": api.JobProgress(2, idle_seconds=15.0)}
+    show_job(create_job([2, 4, 6]), 3600, job_progress=progress)
+    assert get_figure(page, "State").inner_text() == "running"
+    assert "stalled" not in page.locator("#health").inner_text()
+
+
+def test_the_time_of_a_suspended_job_excludes_its_waits(page, show_job):
+    fields = {"state": "queued", "queued_seconds": 1.0, "wait_reason": "higher priority: job a"}
+    show_job(create_job([2, 4, 6], **fields), 36)
+    figures = [get_figure(page, name).inner_text() for name in ("State", "Time", "Queued")]
+    assert figures == ["suspended", "5\xa0s", "31\xa0s"]
+    assert page.locator("#job-message").inner_text() == "Waiting for higher priority: job a"
 
 
 def test_the_gap_under_the_chart_is_that_of_the_published_candidate(page, show_job):

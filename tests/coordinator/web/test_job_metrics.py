@@ -12,6 +12,7 @@ from dualgap.protocol.records import Job, JobOptions, ModelRecord, Root
 from tests.coordinator.web.helpers import (
     CERTIFIED_MODEL,
     DATASET,
+    ENDLESS_OPTIONS,
     create_cluster_status,
     parse_metrics,
     scrape_metrics,
@@ -40,7 +41,7 @@ def test_a_deleted_temporary_model_has_no_series(url, client, unique_name):
 def test_deletion_clears_the_failure_of_a_model_without_versions(url, client, running_job):
     model = f"{running_job}-queued"
     for job_id in (f"{model}-1", f"{model}-2"):
-        assert run_failing_job(client, job_id, model, timeout=0.01).round_count == 0
+        assert run_failing_job(client, job_id, model, timeout=0.01, priority=-1).round_count == 0
         assert get_failure_sample(url, model) == 1
         client.delete_model(model)
         assert get_failure_sample(url, model) is None
@@ -55,6 +56,23 @@ def test_round_series_follow_a_resumed_job(url, client, running_job):
     client.cancel_job(running_job)
     phases = client.get_job(running_job).rounds[-2].phase_seconds
     assert scrape_metrics(url)["dualgap_round_phase_seconds", "workers"] == phases["workers"]
+
+
+def test_every_active_job_has_its_workers_or_its_wait_reason(url, client, running_job):
+    names = [f"{running_job}-{suffix}" for suffix in ("equal", "lower")]
+    for name, priority in zip(names, (0, -1), strict=True):
+        options = create_job_options(name, DATASET, name, priority=priority, **ENDLESS_OPTIONS)
+        client.submit_job(options)
+    try:
+        wait_until(lambda: client.get_job(names[0]).job.round_count)
+        wait_until(lambda: client.get_job(names[1]).job.wait_reason)
+        metrics = scrape_metrics(url)
+    finally:
+        cancelled = [client.cancel_job(name) for name in reversed(names)]
+    assert metrics["dualgap_jobs", "running"] == metrics["dualgap_job_workers", names[0]] == 2
+    assert metrics["dualgap_job_waiting", names[1], "higher priority"] == 1
+    assert 0 < metrics["dualgap_job_queued_seconds", names[1]] < cancelled[0].queued_seconds
+    assert ("dualgap_job_commit_age_seconds", names[1]) not in metrics
 
 
 def test_the_newest_job_does_not_depend_on_the_wall_clock():

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from prometheus_client import generate_latest
 
+from dualgap import create_job_options
 from dualgap.coordinator.web.metrics import (
     GAUGE_DESCRIPTIONS,
     MAX_MODEL_LABEL_COUNT,
@@ -112,9 +113,11 @@ def test_faults_appear_in_the_gauges():
     assert ("dualgap_job_gap", "model-0") not in metrics
 
 
-def test_every_metric_in_the_alert_rules_and_the_manual_has_a_sample(url, running_job):
+def test_every_metric_in_the_alert_rules_and_the_manual_has_a_sample(url, client, running_job):
     wait_until(lambda: ("dualgap_stored_bytes",) in scrape_metrics(url))
+    queued = client.submit_job(create_job_options(f"{running_job}-queued", DATASET, priority=-1))
     exported_names = {name for name, *_ in scrape_metrics(url)}
+    client.cancel_job(queued.options.job_id)
     documented_names = find_metric_names(REPOSITORY / "docs/monitoring.md")
     assert set() < find_metric_names(ALERT_RULES) <= exported_names
     assert {f"dualgap_{name}" for name in GAUGE_DESCRIPTIONS} <= documented_names <= exported_names

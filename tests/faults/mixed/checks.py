@@ -141,10 +141,7 @@ def check_weights(
 
 
 def check_priorities(history: History, report: Report) -> None:
-    """One job runs at a time, and a job commits at most once while a higher priority is active."""
-    for event in history.select_successes("jobs"):
-        if sum(job["state"] == "running" for job in event.response["jobs"]) > 1:
-            report.add_violation("concurrent_jobs", str(event))
+    """A job commits at most once while a higher priority is active."""
     jobs = {event.response["id"]: event.response for event in history.select_successes("job")}
     first_seen: dict[str, float] = {}
     active_until: dict[str, float] = {}

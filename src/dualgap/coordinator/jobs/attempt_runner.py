@@ -103,9 +103,9 @@ class AttemptRunner:
         attempt.wait_seconds = get_time() - wait_start_time
         if phase != "pass":
             self._add_unowned_blocks(attempt, owned_blocks, block_ids)
-        await self._run_tasks(attempt, owned_blocks, costs)
+        shared_ids = await self._run_tasks(attempt, owned_blocks, costs)
         self._record_failures(attempt)
-        pool.finish_attempt(attempt)
+        pool.finish_attempt(attempt, shared_ids)
         is_incomplete = phase == "statistics" and attempt.has_missing_blocks()
         if is_incomplete or (attempt.tasks and not attempt.included):
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
@@ -128,7 +128,8 @@ class AttemptRunner:
 
     async def _run_tasks(
         self, attempt: Attempt, owned: OwnedBlocks, costs: Mapping[str, float]
-    ) -> None:
+    ) -> Collection[str]:
+        """Return the workers that had more other work than the rest."""
         pool, timing, request = self._pool, self._timing, attempt.request
         work = {
             key: costs[key] * len(attempt.selected_ids.get(key, owned[key])) / len(owned[key])
@@ -139,7 +140,10 @@ class AttemptRunner:
         # Workers first read the duals of blocks that have moved, so earlier times do not apply.
         has_moved = any(map(attempt.has_moved_blocks, attempt.groups))
         is_solve = request.phase == "pass" and request.parameters.kind == StepKind.SOLVE
+        attempt_times = AttemptTimes(attempt, timing, weights, len(owned))
+        attempt_times.record_neighbors(self._term.job_slots.find_neighbors(pool.slot))
         is_predicted = (is_solve or request.is_evaluation) and not has_moved
+        is_predicted &= not attempt_times.is_shared
         limit = timing.predict_pass_limit() if is_predicted else math.inf
         if request.is_evaluation:
             limit *= EVALUATION_LIMIT_FRACTION
@@ -159,7 +163,6 @@ class AttemptRunner:
                 selected_block_ids=attempt.selected_ids.get(key),
                 time_limit_seconds=limit * weights[key],
             )
-        attempt_times = AttemptTimes(attempt, timing, weights, len(owned))
         runner = TaskRunner(
             self._term, pool, self._shards, attempt, owned, attempt_times, self._notifications
         )
@@ -170,21 +173,25 @@ class AttemptRunner:
             min_fraction = 1.0 if request.parameters.probes else SLOW_FRACTION
             slow_ids = [key for key in attempt.groups if fractions.get(key, 0) < min_fraction]
             self._slow_ids = {request.base: slow_ids}
-        if is_solve:
+        if is_solve and not attempt_times.is_shared:
             times = [
                 extrapolate_seconds(item) / weights[key] for key, item in attempt.reports.items()
             ]
             timing.record_pass_limit(compute_time_limit(times, len(attempt.groups)))
+        return attempt_times.job_counts
 
     def _record_failures(self, attempt: Attempt) -> None:
         """Blame a server that many workers cannot reach, and workers that fail alone."""
+        if not attempt.failures:
+            return
         pool = self._pool
         counts = Counter(filter(None, (item.server_address for item in attempt.failures.values())))
         for address, count in counts.items():
             if 3 * count > len(pool.workers):
                 self._shards.suspend_server(address, f"{count} workers could not reach it")
         # A repeated attempt may call only the failing workers, and a small job has idle ones.
-        has_uncalled_worker = not pool.workers.keys() <= attempt.groups.keys()
+        available_ids = self._term.membership.list_available_nodes("worker").keys()
+        has_uncalled_worker = not (pool.workers.keys() | available_ids) <= attempt.groups.keys()
         has_substitute = bool(attempt.reports) or (
             has_uncalled_worker and not self._shards.has_silent_server()
         )

@@ -1,43 +1,71 @@
-"""Runs one job at a time, by priority and then in submission order, and enforces timeouts."""
+"""Runs each active job in its own task, reports their progress, and enforces timeouts."""
 
 import asyncio
 import logging
 import math
+from dataclasses import dataclass
 
+from dualgap.coordinator.jobs.job_admission import JobAdmission
 from dualgap.coordinator.jobs.job_runner import JobRunner, create_job_runner
 from dualgap.coordinator.jobs.model_selection import validate_candidate
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError, UnavailableError
-from dualgap.protocol.api import MAX_WAIT_SECONDS, GetJob, JobStatus
+from dualgap.protocol.api import MAX_WAIT_SECONDS, GetJob, JobProgress, JobStatus
 from dualgap.protocol.records import Job
-from dualgap.protocol.transitions import find_job, suspend_other_jobs
+from dualgap.protocol.transitions import find_job
 from dualgap.runtime.concurrency import get_loop_time
+from dualgap.runtime.tasks import TaskSet
+from dualgap.scheduling.job_slots import JobSlot
+from dualgap.storage.digests import Digest
 
 logger = logging.getLogger(__name__)
 POLL_SECONDS = 0.25
-# A job that commits nothing is suspended this long after one with a higher priority was submitted.
-SUSPENSION_TIMEOUT = 30.0
 # The error that ended a stage is reported for this long, because the retry may be progressing.
 STAGE_ERROR_SECONDS = 10.0
 
 
+@dataclass(eq=False)
+class _ActiveJob:
+    """task runs the stage of job. progress_time is that of its last commit or wait in this term."""
+
+    job: Job
+    slot: JobSlot
+    progress_time: float
+    task: asyncio.Task[None] | None = None
+    runner: JobRunner | None = None
+    is_evicted: bool = False
+    has_started: bool = False
+    head: Digest = ""
+    stage_error: tuple[Job, str, float] | None = None
+
+
 class JobQueue:
     def __init__(self, term: Term) -> None:
-        self.runner: JobRunner | None = None
         self._term = term
-        self._stage_error: tuple[Job, str, float] | None = None
+        self._jobs: dict[str, _ActiveJob] = {}
+        self._admission = JobAdmission(term, self._evict_job)
+        self._tasks = TaskSet()
 
     def list_active_jobs(self) -> tuple[Job, ...]:
-        """Return the jobs in the order in which they run."""
+        """Return the jobs by priority, and then in the order of submission."""
         jobs = (job for job in self._term.writer.root.jobs if job.is_active)
         return tuple(sorted(jobs, key=lambda job: -job.options.priority))
 
+    def list_runners(self) -> list[JobRunner]:
+        return [item.runner for item in self._jobs.values() if item.runner]
+
     async def run(self) -> None:
-        while True:
-            if jobs := self.list_active_jobs():
-                await self._supervise_job(jobs[0])
-            else:
-                await self._term.writer.commits.wait_for_notification(MAX_WAIT_SECONDS)
+        writer, timeouts = self._term.writer, None
+        try:
+            while True:
+                self._update_jobs()
+                if self._list_expired_jobs() and (timeouts is None or timeouts.done()):
+                    timeouts = self._tasks.start_task(self._enforce_timeouts())
+                seconds = POLL_SECONDS if self._jobs else MAX_WAIT_SECONDS
+                await writer.commits.wait_for_notification(seconds)
+        finally:
+            self._tasks.cancel_tasks()
+            await self._tasks.join_tasks()
 
     async def get_job(self, request: GetJob) -> JobStatus:
         reader, writer = self._term.reader, self._term.writer
@@ -49,81 +77,117 @@ class JobQueue:
                 break
             await writer.commits.wait_for_notification(max(0.001, end_time - get_loop_time()))
         rounds = await reader.read_rounds(job, request.after_round)
-        runner = self.runner
-        if runner is None or runner.job.options != job.options or not job.is_active:
-            return JobStatus(job, rounds, last_error=self._find_stage_error(job))
+        if not job.is_active:
+            return JobStatus(job, rounds)
+        progress = self.get_progress(job)
+        return JobStatus(job, rounds, progress.unloaded_block_count, progress.last_error)
+
+    def get_progress(self, job: Job) -> JobProgress:
+        """job is active."""
+        if (active := self._jobs.get(job.options.job_id)) is None:
+            return JobProgress()
+        runner, idle_seconds = active.runner, get_loop_time() - active.progress_time
+        if job.wait_reason:
+            return JobProgress()
+        if runner is None:
+            return JobProgress(idle_seconds=idle_seconds, last_error=_find_stage_error(active, job))
         pool = runner.workers
-        last_error = pool.last_error if pool.workers else "no worker is available"
-        return JobStatus(job, rounds, pool.scheduler.count_unowned_blocks(), last_error)
+        return JobProgress(
+            len(pool.workers),
+            idle_seconds,
+            runner.job.round_count > active.job.round_count,
+            pool.scheduler.count_unowned_blocks(),
+            pool.last_error if pool.workers else "no worker is available",
+        )
 
-    def _find_stage_error(self, job: Job) -> str | None:
-        """Return why the start or the validation of job has just failed."""
-        if self._stage_error is None:
-            return None
-        failed_job, message, error_time = self._stage_error
-        is_recent = get_loop_time() - error_time < STAGE_ERROR_SECONDS
-        return message if is_recent and failed_job == job else None
+    def _update_jobs(self) -> None:
+        """A task runs one stage of a job, until a commit ends the stage or the job is evicted."""
+        jobs = {job.options.job_id: job for job in self._term.writer.root.jobs if job.is_active}
+        for job_id, job in jobs.items():
+            if job_id not in self._jobs:
+                slot = self._term.job_slots.slots[job_id] = JobSlot(job_id, job.options.priority)
+                self._jobs[job_id] = _ActiveJob(job, slot, get_loop_time())
+        for job_id, active in list(self._jobs.items()):
+            current = jobs.get(job_id)
+            if active.task is None or active.task.done():
+                self._start_stage(active, current)
+            elif current is None or _get_stage(current) != _get_stage(active.job):
+                self._cancel_stage(active)
+            if current and (current.wait_reason or current.head != active.head):
+                active.head, active.progress_time = current.head, get_loop_time()
+        runners = ((key, item.runner) for key, item in self._jobs.items())
+        self._admission.update_slots([key for key, item in runners if item and item.lacks_memory()])
 
-    async def _supervise_job(self, job: Job) -> None:
-        """Run one stage of job: until a commit ends the stage, or suspends the job."""
-        task = asyncio.create_task(self._run_job(job))
-        writer, job_id, stage = self._term.writer, job.options.job_id, _get_stage(job)
-        head, suspension_time = job.head, math.inf
+    def _start_stage(self, active: _ActiveJob, job: Job | None) -> None:
+        if job is None or active.is_evicted:
+            self._admission.release_slot(active.slot, has_ended=job is None)
+        if job is None:
+            del self._jobs[active.slot.job_id]
+            return
+        active.job, active.is_evicted = job, False
+        active.task = self._tasks.start_task(self._run_stage(active, job))
+        active.task.add_done_callback(lambda _: self._term.writer.commits.notify_waiters())
+
+    def _cancel_stage(self, active: _ActiveJob) -> None:
+        if active.task and not active.task.cancelling():
+            active.task.cancel()
+
+    def _evict_job(self, job_id: str) -> None:
+        self._jobs[job_id].is_evicted = True
+        self._cancel_stage(self._jobs[job_id])
+
+    async def _run_stage(self, active: _ActiveJob, job: Job) -> None:
         try:
-            while (current := find_job(writer.root, job_id)) and _get_stage(current) == stage:
-                if task.done():
-                    return task.result()
-                if self.list_active_jobs()[0] is current:
-                    head, suspension_time = current.head, math.inf
-                elif current.head != head or get_loop_time() > suspension_time:
-                    return
-                else:
-                    suspension_time = min(suspension_time, get_loop_time() + SUSPENSION_TIMEOUT)
-                await writer.commits.wait_for_notification(POLL_SECONDS)
-                await self._enforce_timeouts()
-        finally:
-            task.cancel()
-            await asyncio.wait([task])
-            self.runner = None
-            if not ((current := find_job(writer.root, job_id)) and current.is_active):
-                self._term.running_plans.pop(job_id, None)
-
-    async def _run_job(self, job: Job) -> None:
-        try:
-            # This also waits for the last commit of a cancelled runner, which may have moved head.
-            job_id = job.options.job_id
-            root = await self._term.writer.commit_change(
-                lambda root: suspend_other_jobs(root, job_id)
-            )
-            if find_job(root, job_id) != job:
-                return None
+            if active.has_started:
+                # This waits for the last commit of a cancelled runner, which may have moved head.
+                root = await self._term.writer.commit_change(lambda root: root)
+                if find_job(root, job.options.job_id) != job:
+                    return None
+            active.has_started = True
             if job.is_validating:
+                active.slot.is_starting = False
                 return await validate_candidate(self._term, job)
-            self.runner = await create_job_runner(self._term, job)
-            self._term.running_plans[job_id] = self.runner.workers.manifest.plan
-            await self.runner.run_job()
+            active.runner = await create_job_runner(self._term, job, self._admission)
+            try:
+                await active.runner.run_job()
+            finally:
+                active.runner = None
         except DualgapError as error:
             if self._term.is_error_transient(error):
-                self._stage_error = job, str(error), get_loop_time()
+                active.slot.is_starting = False
+                active.stage_error = job, str(error), get_loop_time()
                 logger.warning("job_start_delayed job=%s error=%r", job.options.job_id, str(error))
+                await asyncio.sleep(POLL_SECONDS)
             else:
                 await self._fail_job(job, str(error))
         except Exception as error:
-            # Otherwise the job would stop every leader in turn and block the queue.
+            # Otherwise the job would stop every leader in turn.
             logger.exception("job_crashed job=%s", job.options.job_id)
             await self._fail_job(job, f"internal error: {error!r}")
 
+    def _list_expired_jobs(self) -> list[Job]:
+        jobs, get_seconds = self.list_active_jobs(), self._term.get_elapsed_seconds
+        return [job for job in jobs if get_seconds(job) > (job.options.timeout or math.inf)]
+
     async def _enforce_timeouts(self) -> None:
-        for job in self.list_active_jobs():
-            timeout = job.options.timeout
-            if timeout is not None and self._term.get_elapsed_seconds(job) > timeout:
-                await self._fail_job(job, f"reached timeout={timeout:g} s")
+        for job in self._list_expired_jobs():
+            await self._fail_job(job, f"reached timeout={job.options.timeout:g} s")
 
     async def _fail_job(self, job: Job, reason: str) -> None:
         try:
             await self._term.finish_job(job, "failed", reason)
         except UnavailableError as error:
             logger.warning("job_finish_delayed job=%s error=%r", job.options.job_id, str(error))
+            await asyncio.sleep(POLL_SECONDS)
+
+
+def _find_stage_error(active: _ActiveJob, job: Job) -> str | None:
+    """Return why the start or the validation of job has just failed."""
+    if active.stage_error is None:
+        return None
+    failed_job, message, error_time = active.stage_error
+    is_recent = get_loop_time() - error_time < STAGE_ERROR_SECONDS
+    return message if is_recent and failed_job == job else None
 
 
 def _get_stage(job: Job) -> tuple[bool, int, bool]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from dualgap.checkpoints.committed_state import find_manifest
 from dualgap.coordinator.jobs.attempt_runner import AttemptRunner
 from dualgap.coordinator.jobs.cold_restart import can_restart_cold, restart_job_cold
+from dualgap.coordinator.jobs.job_admission import JobAdmission, estimate_demand
 from dualgap.coordinator.jobs.job_planning import recompute_job_sums, restart_job
 from dualgap.coordinator.jobs.shard_pool import ShardPool
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
@@ -54,25 +56,30 @@ MAX_INLINE_DENSE_COUNT = 64
 MAX_UNEVALUATED_MODEL_COUNT = 4
 
 
-async def create_job_runner(term: Term, job: Job) -> "JobRunner":
+async def create_job_runner(term: Term, job: Job, admission: JobAdmission) -> "JobRunner":
+    """Return once the job is admitted."""
     if (head := await find_manifest(term.blobs, job.head)) is None:
-        return await create_job_runner(term, await restart_job(term, job))
+        return await create_job_runner(term, await restart_job(term, job), admission)
     manifest, plan = head
     if not manifest.has_verified_sums and (mismatch := find_class_mismatch(plan)):
         raise NotCertifiedError(mismatch)
     if not manifest.has_verified_sums:
-        return await create_job_runner(term, await recompute_job_sums(term, job, manifest, plan))
+        job = await recompute_job_sums(term, job, manifest, plan)
+        return await create_job_runner(term, job, admission)
     table = await term.read_block_table(plan)
+    slot = term.job_slots.slots[job.options.job_id]
+    await admission.admit_job(slot, estimate_demand(plan, manifest, table))
     # Workers cache the blocks whose duals they wrote last, in this job or else in the previous one.
     groups = manifest.groups
     versions = [model.versions[-1] for model in term.writer.root.models.values() if model.versions]
-    if versions and not any(group.chain for group in groups):
+    if versions and not (term.worker_history.placements or any(item.chain for item in groups)):
         newest = max(versions, key=lambda version: version.committed_at)
         with contextlib.suppress(DualgapError):  # This job needs no blob of that version.
             if previous := await find_manifest(term.blobs, newest.state_manifest):
                 previous_table = await term.read_block_table(previous[1])
                 groups = table.inherit_groups(previous[0].groups, previous_table)
-    return JobRunner(term, job, plan, manifest, table, [group for group in groups if group.chain])
+    cached_groups = [group for group in groups if group.chain]
+    return JobRunner(term, job, plan, manifest, table, cached_groups, admission)
 
 
 class JobRunner:
@@ -84,24 +91,27 @@ class JobRunner:
         manifest: Manifest,
         table: BlockTable,
         cached_groups: Sequence[DualGroup],
+        admission: JobAdmission,
     ) -> None:
         self.job = job
-        self._term = term
+        self._term, self._admission = term, admission
+        self._slot = slot = term.job_slots.slots[job.options.job_id]
+        slot.plan = manifest.plan
         self._plan, self._problem, self._table = plan, plan.problem, table
         self._timing = Timing(
             job.recent_rounds[-1].deadline_seconds if job.recent_rounds else None,
             # The rounds of a warm start are as long as those of the job that it continues.
             plan.problem.is_warm * term.worker_history.round_seconds.get(job.options.model, 0.0),
         )
-        self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._timing)
-        self._shards = ShardPool(term, self._timing, plan.problem)
+        self.workers = WorkerPool(term, slot, plan, manifest, table, cached_groups, self._timing)
+        self._shards = ShardPool(term, slot, self._timing, plan.problem)
         self._feedback = term.open_feedback(
             job.options.job_id, JobFeedback(manifest.plan, plan.problem, table.current_count)
         )
         self._attempts = AttemptRunner(
             term, self.workers, self._shards, self._timing, self._feedback
         )
-        self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
+        self._byte_count_offset = job.sent_byte_count - term.job_slots.count_sent_bytes(slot)
         self._commit_seconds = 0.0
         # When the round becomes overdue. No measurement shortens the timeouts of the first one.
         self.overdue_time = term.membership.time + MIN_OVERDUE_SECONDS
@@ -114,6 +124,7 @@ class JobRunner:
         retry_seconds = 0.0
         try:
             while self.job.is_active:
+                await self._wait_for_turn()
                 timer = PhaseTimer(self._term.context.get_monotonic_time)
                 try:
                     with self._term.writer.hold_write_sequence() as write_sequence:
@@ -136,6 +147,14 @@ class JobRunner:
             self.workers.close()
             history = self._term.worker_history
             history.round_seconds[self.job.options.model] = self._timing.get_round_seconds()
+
+    def lacks_memory(self) -> bool:
+        return self.workers.lacks_memory() or self._shards.lacks_memory()
+
+    async def _wait_for_turn(self) -> None:
+        seconds, self.overdue_time = self.overdue_time - self._term.membership.time, math.inf
+        await self._admission.wait_for_turn(self._slot)
+        self.overdue_time = self._term.membership.time + seconds
 
     def _start_from(self, manifest: Manifest) -> None:
         table = self._table
@@ -401,7 +420,7 @@ class JobRunner:
                 return root
             return self._finish_certified_job(root, head, version, certificate.bounds)
 
-        root = await self._term.writer.commit_change(add_round, write_sequence, records)
+        root = await self._term.writer.commit_change(add_round, write_sequence, records, True)
         if certificate:
             return await self._read_finished_job(root)
         self.job = transitions.get_job_at(root, options.job_id, head)
@@ -444,7 +463,7 @@ class JobRunner:
             root = self._record_evaluation(root, None, publishes_head=False)
             return self._finish_certified_job(root, head, version, certificate.bounds)
 
-        root = await self._term.writer.commit_change(end_job, write_sequence, records)
+        root = await self._term.writer.commit_change(end_job, write_sequence, records, True)
         await self._read_finished_job(root)
 
     def _finish_certified_job(
@@ -462,7 +481,9 @@ class JobRunner:
             root = self._record_evaluation(root, bounds)
             return self._finish_job(root, self.job.head, "failed", reason)
 
-        await self._read_finished_job(await self._term.writer.commit_change(end_job))
+        await self._read_finished_job(
+            await self._term.writer.commit_change(end_job, is_batchable=True)
+        )
 
     def _finish_job(self, root: Root, head: Digest, state: JobState, reason: str) -> Root:
         job_id, seconds = self.job.options.job_id, self._term.get_elapsed_seconds(self.job)
@@ -477,4 +498,4 @@ class JobRunner:
         )
 
     def _count_sent_bytes(self) -> int:
-        return self._byte_count_offset + self._term.membership.sent_byte_count
+        return self._byte_count_offset + self._term.job_slots.count_sent_bytes(self._slot)

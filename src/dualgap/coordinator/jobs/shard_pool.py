@@ -3,6 +3,7 @@
 import logging
 import math
 import statistics
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from itertools import filterfalse
 from typing import Any, TypeVar
@@ -13,6 +14,7 @@ from dualgap.coordinator.state.term import Term
 from dualgap.errors import MemoryFullError, NotCertifiedError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId, NodeIdentity
 from dualgap.runtime.concurrency import await_with_check, gather_results
+from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.exchange.selections import compute_model_digest
 from dualgap.solver.problem import Problem
@@ -20,7 +22,11 @@ from dualgap.solver.shard.state import WEIGHTS_PART
 from dualgap.storage.digests import Digest
 from dualgap.training.attempt import Attempt
 from dualgap.training.manifest import Manifest, ShardParts
-from dualgap.training.memory import compute_shard_capacity, find_shard_shortage
+from dualgap.training.memory import (
+    compute_shard_capacity,
+    estimate_shard_bytes,
+    find_shard_shortage,
+)
 from dualgap.training.messages import ResendUpdate, ShardReference, ShardServers, StoredShard
 from dualgap.transport.calls import Request
 
@@ -36,17 +42,20 @@ def place_shards(
     current: Sequence[str | None],
     server_ids: Collection[str],
     capacities: Mapping[str, int] | None = None,
+    used_bytes: Mapping[str, float] | None = None,
 ) -> list[str]:
     """Return a balanced server id for each shard, keeping current ones where possible.
 
     capacities has each server's maximum number of shards. Their sum must cover all shards.
+    Of servers with equally many, the one with the fewest used_bytes gets the next.
     """
     capacities = capacities or dict.fromkeys(server_ids, len(current))
     for max_count in range(-(-len(current) // len(server_ids)), len(current) + 1):
         limits = {key: min(max_count, capacities[key]) for key in server_ids}
         if sum(limits.values()) >= len(current):
             break
-    counts = dict.fromkeys(sorted(server_ids), 0)
+    sizes = used_bytes or {}
+    counts = dict.fromkeys(sorted(server_ids, key=lambda key: (sizes.get(key, 0.0), key)), 0)
     placement: dict[int, str] = {}
     for index, server_id in enumerate(current):
         if server_id in counts and counts[server_id] < limits[server_id]:
@@ -63,9 +72,9 @@ def place_shards(
 class ShardPool:
     """A shard that moves during an attempt gets the updates and the leader's calls again."""
 
-    def __init__(self, term: Term, timing: Timing, problem: Problem) -> None:
+    def __init__(self, term: Term, slot: JobSlot, timing: Timing, problem: Problem) -> None:
         self._term, self._timing, self._shard_count = term, timing, problem.shard_count
-        self._problem = problem
+        self._slot, self._problem = slot, problem
         # Since when the live servers have lacked the memory for the shards.
         self._shortage_time = math.inf
         self._servers: list[NodeIdentity] = []
@@ -98,6 +107,9 @@ class ShardPool:
 
     def get_servers(self) -> ShardServers:
         return self._addresses
+
+    def lacks_memory(self) -> bool:
+        return self._shortage_time < math.inf
 
     def has_silent_server(self) -> bool:
         """Tell whether a shard's server has missed a heartbeat, so that workers may wait for it."""
@@ -206,12 +218,22 @@ class ShardPool:
 
     def _place_shards(self) -> None:
         available = self._select_servers()
-        capacities = {
-            key: compute_shard_capacity(self._problem, server) for key, server in available.items()
-        }
+        used_bytes = self._term.job_slots.sum_server_bytes(self._slot)
+        for sizes in used_bytes, {}:  # If other jobs leave no room, the servers decide.
+            capacities = {
+                key: compute_shard_capacity(self._problem, server, sizes.get(key, 0.0))
+                for key, server in available.items()
+            }
+            if sum(capacities.values()) >= self._shard_count:
+                break
         previous = self._servers
         current: list[str | None] = [server.node_id for server in previous]
-        server_ids = place_shards(current or [None] * self._shard_count, available, capacities)
+        # The shards of a large job keep their servers from job to job, whatever else is running.
+        order = used_bytes if self._shard_count < len(available) else None
+        current = current or [None] * self._shard_count
+        server_ids = place_shards(current, available, capacities, order)
+        size = estimate_shard_bytes(self._problem)
+        self._slot.server_bytes = {key: size * count for key, count in Counter(server_ids).items()}
         self._servers = [available[server_id] for server_id in server_ids]
         self._addresses = ShardServers.create([server.address for server in self._servers])
         self._required_ids = set(server_ids).intersection(self._term.membership.cut_off_ids)

@@ -113,6 +113,8 @@ class TaskRunner:
 
     def _check_workers(self) -> None:
         self._pool.update_workers()
+        if self._times.record_neighbors(self._term.job_slots.find_neighbors(self._pool.slot)):
+            self._lift_time_limit()
         for task_id, task in list(self._attempt.pending_tasks.items()):
             if self._pool.workers.get(task.worker_id) is not self._workers[task.worker_id]:
                 self._exclude_failed_task(task_id)
@@ -220,8 +222,17 @@ class TaskRunner:
             self._times.record_obstruction(self._get_elapsed_seconds())
         elif not limit_seconds < REVISION_FRACTION * sent.time_limit_seconds:
             return
-        limit_seconds = min(limit_seconds, sent.time_limit_seconds)
-        self._revision = ReviseAttempt(sent.attempt_id, sent.revision + 1, limit_seconds, servers)
+        self._send_revision(
+            time_limit_seconds=min(limit_seconds, sent.time_limit_seconds), shards=servers
+        )
+
+    def _lift_time_limit(self) -> None:
+        """It did not allow for the other work that some workers now have."""
+        if self._revision.time_limit_seconds < math.inf:
+            self._send_revision(time_limit_seconds=math.inf)
+
+    def _send_revision(self, **changes: object) -> None:
+        self._revision = replace(self._revision, revision=self._revision.revision + 1, **changes)
         tasks = self._attempt.pending_tasks.values()
         for worker_id in dict.fromkeys(task.worker_id for task in tasks):
             self._send_notification(worker_id, self._revision)

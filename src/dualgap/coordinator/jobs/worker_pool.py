@@ -3,9 +3,10 @@
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from dualgap.coordinator.jobs.block_loader import BlockLoader
+from dualgap.coordinator.jobs.job_admission import FAILOVER_SECONDS
 from dualgap.coordinator.state.node_registry import RESTART_SECONDS
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import (
@@ -16,12 +17,13 @@ from dualgap.errors import (
     NotCertifiedError,
 )
 from dualgap.membership.heartbeats import NodeIdentity
-from dualgap.membership.liveness import IDLE_ABSENCE_SECONDS, Member
+from dualgap.membership.liveness import Member
 from dualgap.runtime.concurrency import Notifier
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.assignment import BALANCE_TOLERANCE, BlockAssignment
 from dualgap.scheduling.history import find_block_ids
-from dualgap.scheduling.throughput import MIN_SHARE, AttemptTime
+from dualgap.scheduling.job_slots import JobSlot
+from dualgap.scheduling.throughput import MIN_SHARE, SLOW_SHARE, AttemptTime
 from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum, list_overdue_workers
 from dualgap.training.attempt import Attempt
 from dualgap.training.block_table import BlockTable
@@ -30,8 +32,6 @@ from dualgap.training.memory import MAX_MEMORY_FRACTION, compute_row_capacity
 from dualgap.training.messages import LoadBlocks, WorkerResult
 
 logger = logging.getLogger(__name__)
-# Workers find a new leader within this time.
-FAILOVER_SECONDS = 1.5
 # Heartbeats continue during a pass, so long rounds do not need longer timeouts than these. A worker
 # is absent after the first, and loses its blocks after the second.
 MAX_ABSENCE_SECONDS, MAX_SILENCE_SECONDS = 4.0, 10.0
@@ -53,6 +53,7 @@ class WorkerPool:
     def __init__(
         self,
         term: Term,
+        slot: JobSlot,
         plan: Plan,
         manifest: Manifest,
         table: BlockTable,
@@ -66,7 +67,9 @@ class WorkerPool:
         self.shares: dict[str, float] = {}
         self.changes = Notifier()
         self.last_error: str | None = None
-        self._recorded_blocks = term.worker_history.take_blocks(table)
+        self.slot, self._preferred_ids = slot, slot.get_reservation().worker_ids
+        slot.worker_ids = self.workers.keys()
+        self._recorded_blocks = term.worker_history.find_blocks(table, self._preferred_ids)
         last_owners = [(group.worker_id, group.block_ids) for group in cached_groups]
         recorded = ((worker.node_id, ids) for worker, ids in self._recorded_blocks.items())
         self.scheduler = BlockAssignment(table, [*last_owners, *recorded])
@@ -77,6 +80,7 @@ class WorkerPool:
         self._byte_count = int(table.byte_counts.sum())
         self._throughput = term.worker_history.throughput
         self._previous_owners = {group.worker_id for group in cached_groups}
+        self._previous_owners.intersection_update(self._preferred_ids or self._previous_owners)
         self._tasks = TaskSet()
         self._needs_plan, self._has_unowned_blocks = True, True
         # The time until which attempts wait for the blocks of each worker whose share has fallen.
@@ -101,15 +105,17 @@ class WorkerPool:
         self._tasks.cancel_tasks()
         for worker_id in self.workers:
             self._loader.remove_worker(worker_id)
-        for worker_id, block_ids in self.scheduler.owned_blocks.items():
-            history.record_blocks(self.workers[worker_id], self.table.keys[list(block_ids)])
+        owned = {key: list(ids) for key, ids in self.scheduler.owned_blocks.items()}
         for worker_id in sorted(self._joining_ids):  # Later jobs may be as short as this one.
-            keys = self.table.keys[self.scheduler.list_target_blocks(worker_id)]
-            history.record_blocks(self.workers[worker_id], keys)
+            owned[worker_id] = self.scheduler.list_target_blocks(worker_id).tolist()
+        history.record_placement(self.table, {self.workers[key]: owned[key] for key in owned})
         spare_ids = self.scheduler.plan_spare_copies(self.workers, self._term.create_id()[1])
         history.queue_spare_copies(self.table, spare_ids)
-        membership.absence_seconds = IDLE_ABSENCE_SECONDS
-        membership.end_suspensions(membership.list_members("worker"))
+        self._term.job_slots.set_absence_seconds(self.slot, 0.0)
+        members = membership.list_members("worker")
+        membership.end_suspensions(
+            item for item in members if item.identity.node_id in self._evicted_ids
+        )
 
     def record_commit(self, manifest: Manifest) -> None:
         self.manifest, self.last_error = manifest, None
@@ -170,7 +176,7 @@ class WorkerPool:
                 self._evict_worker(worker_id, "it is stopping")
         self._attempt_time, self._attempt_fractions = membership.time, scheduler.get_fractions()
 
-    def finish_attempt(self, attempt: Attempt) -> None:
+    def finish_attempt(self, attempt: Attempt, shared_ids: Collection[str]) -> None:
         """Update the shares from a closed attempt. Blocks may start to move."""
         members, quorum = self._term.membership.members, count_quorum(len(attempt.groups))
         deadline_seconds = self._timing.get_deadline_seconds()
@@ -185,8 +191,13 @@ class WorkerPool:
         # The times of a few blocks give no speed, but backup tasks show which owner was late.
         missed_ids = replaced_ids
         if has_speeds := len(times) >= max(1, quorum):
-            self._throughput.record_attempt(times, deadline_seconds)
             missed_ids = attempt.groups.keys() - attempt.reports
+        # The time of a worker with more other work than the rest says nothing about its speed.
+        if not self._term.job_slots.can_measure_speeds(self.slot):
+            shared_ids = attempt.groups
+        times = {key: time for key, time in times.items() if key not in shared_ids}
+        if len(times) >= max(1, quorum):
+            self._throughput.record_attempt(times, deadline_seconds)
             # Rows that the first pass omits cost two rounds, so this awaits no second attempt.
             for key in list_overdue_workers({key: attempt.reports[key] for key in times}):
                 if key in replaced_ids:
@@ -194,7 +205,8 @@ class WorkerPool:
         missed_delay = MISSED_ROUNDS * self._timing.get_round_seconds() / deadline_seconds
         for key in filter(self.shares.get, sorted(missed_ids)):
             if key in members and members[key].last_answered_time > self._attempt_time:
-                self._throughput.record_missed_attempt(key, missed_delay)
+                if key not in shared_ids:
+                    self._throughput.record_missed_attempt(key, missed_delay)
                 if has_speeds:
                     self._missed_times.setdefault(key, self._attempt_time)
         self._needs_plan = True
@@ -210,7 +222,8 @@ class WorkerPool:
         timing.reload_seconds = self._throughput.estimate_load_seconds(reload_bytes)
         timing.absence_seconds = membership.min_absence_seconds
         deadline_seconds = timing.get_deadline_seconds()
-        membership.absence_seconds = min(MAX_ABSENCE_SECONDS, deadline_seconds / 2)
+        absence_seconds = min(MAX_ABSENCE_SECONDS, deadline_seconds / 2)
+        self._term.job_slots.set_absence_seconds(self.slot, absence_seconds)
         self._needs_plan |= self._loader.abandon_late_loads(len(self.workers))
         for worker_id in list(self.workers):
             self._check_worker(worker_id, deadline_seconds)
@@ -233,15 +246,55 @@ class WorkerPool:
         if member and await self._term.probe_exit(member, self._timing.get_stall_seconds()):
             self.changes.notify_waiters()
 
+    def _is_live(self, member: Member) -> bool:
+        """Beside a job with longer rounds, the membership allows a longer silence than this job."""
+        membership = self._term.membership
+        seconds = max(self.slot.absence_seconds or math.inf, membership.min_absence_seconds)
+        return (
+            membership.is_live(member) and member.last_heartbeat_time >= membership.time - seconds
+        )
+
     def _admit_workers(self) -> None:
         membership = self._term.membership
-        for worker_id, identity in sorted(membership.list_available_nodes("worker").items()):
-            if worker_id not in self.workers and identity not in self._failed_workers:
-                self.workers[worker_id], self._needs_plan = identity, True
-                keys = membership.members[worker_id].block_keys
-                self.scheduler.add_copies(worker_id, find_block_ids(self.table, keys))
-                if identity in self._recorded_blocks:  # Its last heartbeat may precede their load.
-                    self.scheduler.add_copies(worker_id, self._recorded_blocks.pop(identity))
+        if self._preferred_ids and not self._count_missing_workers(self._preferred_ids):
+            return
+        candidates = {
+            worker_id: identity
+            for worker_id, identity in sorted(membership.list_available_nodes("worker").items())
+            if worker_id not in self.workers
+            and identity not in self._failed_workers
+            and self._is_live(membership.members[worker_id])
+        }
+        for worker_id in self._select_workers(candidates):
+            identity = candidates[worker_id]
+            self.workers[worker_id], self._needs_plan = identity, True
+            keys = membership.members[worker_id].block_keys
+            self.scheduler.add_copies(worker_id, find_block_ids(self.table, keys))
+            if identity in self._recorded_blocks:  # Its last heartbeat may precede their load.
+                self.scheduler.add_copies(worker_id, self._recorded_blocks.pop(identity))
+
+    def _count_missing_workers(self, preferred_ids: Collection[str]) -> int:
+        """A job on few workers replaces each that is lost, silent, stopping or full."""
+        members = self._term.membership.members
+        excluded_ids = self._silence_end_times.keys() | self._loader.full_workers
+        usable_ids = (self.workers.keys() & members.keys()) - excluded_ids
+        count = sum(not members[key].load.is_stopping for key in usable_ids)
+        return max(0, len(preferred_ids) - count)
+
+    def _select_workers(self, worker_ids: Collection[str]) -> list[str]:
+        if (preferred_ids := self._preferred_ids) is None:
+            return list(worker_ids)
+        if self._term.membership.time < FAILOVER_SECONDS:
+            worker_ids = [key for key in worker_ids if key in preferred_ids]
+        job_counts = self._term.job_slots.count_worker_jobs()
+
+        def get_rank(key: str) -> tuple[bool, bool, bool, int]:
+            is_slow = self._throughput.get_speed(key) < SLOW_SHARE
+            return key in self._evicted_ids, key not in preferred_ids, is_slow, job_counts[key]
+
+        return sorted(
+            sorted(worker_ids, key=get_rank)[: self._count_missing_workers(preferred_ids)]
+        )
 
     def _check_worker(self, worker_id: str, deadline_seconds: float) -> None:
         """Evict a worker at once if it has exited or failed, and if late only after a deadline."""
@@ -267,7 +320,7 @@ class WorkerPool:
             report_time = self._attempt_time + self._timing.get_round_seconds()
             if membership.time > max(missed_time + deadline_seconds, report_time):
                 return self._evict_worker(worker_id, "it has sent no report for a deadline", True)
-        if membership.is_live(member):
+        if self._is_live(member):
             self._needs_plan |= self._silence_end_times.pop(worker_id, None) is not None
             self._needs_plan |= member.load.is_stopping and bool(self.shares.get(worker_id))
         elif worker_id not in self._silence_end_times:
@@ -284,7 +337,9 @@ class WorkerPool:
         membership = self._term.membership
         if (has_failed or worker_id in self._evicted_ids) and worker_id in membership.members:
             membership.suspend_node(worker_id, self._timing.get_deadline_seconds())
-        if has_failed:
+        # An internal error may be that of this job alone.
+        is_slow = has_failed and not self._worker_errors[worker_id]
+        if is_slow and self._term.job_slots.can_measure_speeds(self.slot):
             self._throughput.set_speed(worker_id, MIN_SHARE)
         self._evicted_ids.add(worker_id)
         self._joining_ids.discard(worker_id)
@@ -372,6 +427,8 @@ class WorkerPool:
 
     def _record_batch(self, worker_id: str, error: DualgapError | None) -> None:
         self._joining_ids.discard(worker_id)
+        if self._preferred_ids and error:
+            self._admit_workers()  # So lacks_memory holds only if all workers are full.
         if error is None:
             del self._consecutive_errors[worker_id]
         else:

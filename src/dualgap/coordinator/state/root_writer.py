@@ -1,9 +1,10 @@
-"""Commits changes of the root, one at a time, for as long as this leader is not fenced."""
+"""Commits changes of the root in turn, for as long as this leader is not fenced."""
 
 import asyncio
 import contextlib
 import copy
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -12,7 +13,7 @@ from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.state.reads import READ_TIMEOUT
 from dualgap.coordinator.state.references import ReferenceGraph
-from dualgap.errors import ConflictError, LostRecordError, UnavailableError
+from dualgap.errors import ConflictError, DualgapError, LostRecordError, UnavailableError
 from dualgap.protocol.api import IMPORT_LEASE_SECONDS
 from dualgap.protocol.records import Root
 from dualgap.protocol.transitions import validate_write_sequence
@@ -32,6 +33,21 @@ class _NotDurableError(UnavailableError):
     def __init__(self, check: DurabilityCheck) -> None:
         super().__init__("the new blobs of a commit are on too few servers that are not draining")
         self.check = check
+
+
+@dataclass(eq=False)
+class _Change:
+    """root is the result, once a batch has committed it."""
+
+    transition: Transition
+    write_sequence: int | None = None
+    records: Sequence[EncodedRecord] = ()
+    root: Root | None = None
+
+    def apply_transition(self, root: Root) -> Root:
+        if self.write_sequence is not None:
+            validate_write_sequence(root, self.write_sequence)
+        return self.transition(root)
 
 
 class RootWriter:
@@ -58,6 +74,7 @@ class RootWriter:
         self.references = ReferenceGraph(blobs)
         self._blobs = blobs
         self._lock = asyncio.Lock()
+        self._batch: list[_Change] = []
         self._held_write_sequences: list[int] = []
         self._import_leases: dict[str, tuple[int, float]] = {}
 
@@ -98,8 +115,7 @@ class RootWriter:
             self.is_fenced = True
         while not self.is_fenced and self.root.sequence < committed.sequence:
             await self.commits.wait_for_notification(RECORD_TIMEOUT)
-        if self.is_fenced:
-            raise UnavailableError("this coordinator is no longer the leader")
+        self._require_leadership()
 
     async def advance_gc_watermark(self, limit: int) -> None:
         """Commit the largest GC watermark up to limit that no open attempt prevents.
@@ -135,26 +151,29 @@ class RootWriter:
                 root, gc_watermark=gc_watermark, leased_write_sequences=leased_write_sequences
             )
 
-        await asyncio.shield(start_shared_task(self._swap_root(set_gc_watermark, None)))
+        await asyncio.shield(start_shared_task(self._commit_change(_Change(set_gc_watermark))))
 
     async def commit_change(
         self,
         transition: Transition,
         write_sequence: int | None = None,
         records: Sequence[EncodedRecord] = (),
+        is_batchable: bool = False,
     ) -> Root:
         """Commit transition(root). write_sequence is that of the blobs that it newly references.
 
         records are stored at the same time as the root, and all are durable before the swap.
         The commit may continue if the caller is cancelled. After UnavailableError it has not taken
         effect, unless is_fenced, in which case the next leader finds out.
+        Batchable changes may share a swap, so each must concern only one job and its model.
         """
         self._issue_write_sequence()
 
         def start_swap() -> asyncio.Future[Root]:
-            return asyncio.shield(
-                start_shared_task(self._swap_root(transition, write_sequence, records))
-            )
+            change = _Change(transition, write_sequence, records)
+            if is_batchable:
+                self._batch.append(change)
+            return asyncio.shield(start_shared_task(self._commit_change(change)))
 
         with contextlib.ExitStack() as stack:
             for _ in range(MAX_COPY_ATTEMPT_COUNT):
@@ -177,35 +196,52 @@ class RootWriter:
         self.last_write_sequence = self.root.sequence + 1
         return self.last_write_sequence
 
-    async def _swap_root(
-        self,
-        transition: Transition,
-        write_sequence: int | None,
-        records: Sequence[EncodedRecord] = (),
-    ) -> Root:
+    async def _commit_change(self, change: _Change) -> Root:
         async with self._lock:
-            if self.is_fenced:
-                raise UnavailableError("this coordinator is no longer the leader")
-            if write_sequence is not None:
-                validate_write_sequence(self.root, write_sequence)
-            root = transition(self.root)
-            if root is self.root:
-                return root
-            root = replace(root, sequence=self.pointer.sequence + 1, servers=self._list_servers())
-            encoded = EncodedRecord.create(root)
-            await self._store_new_blobs(root, [encoded, *records])
-            pointer = RootPointer(root.sequence, encoded.digest)
-            try:
-                await self.register.swap_pointer(self.pointer, pointer, encoded.content)
-                if root.drained_nodes != self.root.drained_nodes:
-                    self.drain_sequence = root.sequence
-                self.pointer, self.root = pointer, root
-            except (ConflictError, UnavailableError) as error:
-                self.is_fenced = True
-                raise UnavailableError(f"the leader could not commit: {error}") from error
-            finally:
-                self.commits.notify_waiters()
+            if change in self._batch:
+                batch, self._batch = self._batch, []
+                if len(batch) > 1:
+                    await self._commit_batch(batch)
+            if change.root is not None:
+                return change.root
+            self._require_leadership()
+            return await self._swap_root(change.apply_transition(self.root), change.records)
+
+    async def _commit_batch(self, batch: list[_Change]) -> None:
+        """A change that this leaves without a root is repeated alone, and gets its own error."""
+        root, applied = self.root, []
+        for change in batch:
+            with contextlib.suppress(Exception):
+                root = change.apply_transition(root)
+                applied.append(change)
+        with contextlib.suppress(DualgapError):
+            self._require_leadership()
+            root = await self._swap_root(root, [item for one in applied for item in one.records])
+            for change in applied:
+                change.root = root
+
+    def _require_leadership(self) -> None:
+        if self.is_fenced:
+            raise UnavailableError("this coordinator is no longer the leader")
+
+    async def _swap_root(self, root: Root, records: Sequence[EncodedRecord]) -> Root:
+        if root is self.root:
             return root
+        root = replace(root, sequence=self.pointer.sequence + 1, servers=self._list_servers())
+        encoded = EncodedRecord.create(root)
+        await self._store_new_blobs(root, [encoded, *records])
+        pointer = RootPointer(root.sequence, encoded.digest)
+        try:
+            await self.register.swap_pointer(self.pointer, pointer, encoded.content)
+            if root.drained_nodes != self.root.drained_nodes:
+                self.drain_sequence = root.sequence
+            self.pointer, self.root = pointer, root
+        except (ConflictError, UnavailableError) as error:
+            self.is_fenced = True
+            raise UnavailableError(f"the leader could not commit: {error}") from error
+        finally:
+            self.commits.notify_waiters()
+        return root
 
     def _list_servers(self) -> tuple[tuple[str, str, str], ...]:
         servers = self._blobs.server_set.servers

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import chain
 
 from msgspec.structs import replace
@@ -32,6 +32,7 @@ from dualgap.protocol.records import Dataset, Job, JobState, Partition
 from dualgap.rows.summary import RowSummary
 from dualgap.runtime.tasks import TaskCache
 from dualgap.scheduling.history import WorkerHistory
+from dualgap.scheduling.job_slots import JobSlots
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.training.block_table import BlockTable, create_block_table, join_block_tables
@@ -45,10 +46,10 @@ TICK_SECONDS = 0.05
 SERVER_DISCOVERY_SECONDS = 30.0
 
 
-class BlockTableCache:
-    def __init__(self, blobs: BlobClient) -> None:
+class _TableCache:
+    def __init__(self, blobs: BlobClient, table_count: int) -> None:
         self._blobs = blobs
-        self._tables = TaskCache[object, BlockTable](3)
+        self._tables = TaskCache[object, BlockTable](table_count)
         # The tables of the last plan's partitions, most of which a moved window has too.
         self._partitions: dict[Partition, BlockTable] = {}
         self._interval_summaries: dict[Digest, Sequence[RowSummary]] = {}
@@ -102,6 +103,28 @@ class BlockTableCache:
         )
 
 
+class BlockTableCache:
+    """Small jobs have their own cache, so that they do not displace the tables of a large one."""
+
+    def __init__(self, blobs: BlobClient) -> None:
+        self._large, self._small = _TableCache(blobs, 3), _TableCache(blobs, 8)
+        self._max_row_count = 0
+
+    async def read_interval_summaries(
+        self, datasets: Collection[Dataset]
+    ) -> dict[Digest, Sequence[RowSummary]]:
+        partitions = chain(*(item.partitions for item in datasets))
+        return await self._select_cache(partitions).read_interval_summaries(datasets)
+
+    async def read_table(self, plan: Plan) -> BlockTable:
+        return await self._select_cache(plan.partitions).read_table(plan)
+
+    def _select_cache(self, partitions: Iterable[Partition]) -> _TableCache:
+        row_count = sum(partition.summary.row_count for partition in partitions)
+        self._max_row_count = max(self._max_row_count, row_count)
+        return self._large if 2 * row_count >= self._max_row_count else self._small
+
+
 class Term:
     def __init__(
         self,
@@ -123,7 +146,7 @@ class Term:
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
         self.job_feedback: dict[str, JobFeedback] = {}
-        self.running_plans: dict[str, Digest] = {}  # By job id.
+        self.job_slots = JobSlots(self.membership)
         self._id_counter = 0
 
     def create_id(self) -> tuple[int, int]:
@@ -133,7 +156,7 @@ class Term:
 
     def list_running_jobs(self) -> RunningJobs:
         last_id = self.writer.root.epoch, self._id_counter
-        return RunningJobs(last_id, tuple(self.running_plans.values()))
+        return RunningJobs(last_id, self.job_slots.list_plans())
 
     def open_feedback(self, job_id: str, initial: JobFeedback) -> JobFeedback:
         """Return the feedback that the job had in this term with the same plan, or else initial."""
@@ -188,6 +211,7 @@ class Term:
     async def finish_job(self, job: Job, state: JobState, reason: str) -> None:
         job_id, seconds = job.options.job_id, self.get_elapsed_seconds(job)
         await self.writer.commit_change(
-            lambda root: transitions.finish_job(root, job_id, state, reason, seconds)
+            lambda root: transitions.finish_job(root, job_id, state, reason, seconds),
+            is_batchable=True,
         )
         logger.info("job_finished job=%s state=%s reason=%r", job_id, state, reason)

@@ -19,7 +19,7 @@ from dualgap.coordinator.state.reads import StateReader
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api, transitions
 from dualgap.protocol.records import Job, JobState, Root, RoundRecord, Version
-from dualgap.protocol.views import LEADER_PHASES, NodeState, get_node_state
+from dualgap.protocol.views import LEADER_PHASES, NodeState, get_node_state, get_wait_reason
 
 Result = TypeVar("Result")
 # Below Prometheus's default scrape timeout of 10 s, so that a paused leader fails no scrape.
@@ -48,8 +48,11 @@ GAUGE_DESCRIPTIONS = {
     "job_target_gap": "Target gap of the model's newest job.",
     "job_rounds": "Rounds that the model's newest job has committed.",
     "job_elapsed_seconds": "Time from submission to the last commit of the model's newest job.",
-    "job_sent_bytes": "Bytes that all nodes sent during the model's newest job.",
-    "job_commit_age_seconds": "Time since an active job's last round, or else its submission.",
+    "job_sent_bytes": "Bytes that all nodes sent for the model's newest job.",
+    "job_commit_age_seconds": "Time since an active job's last commit, unless it waits for others.",
+    "job_workers": "Workers of an active job.",
+    "job_waiting": "1 for the reason why the model's job is queued.",
+    "job_queued_seconds": "Time for which the model's newest job has waited for other jobs.",
     "round_seconds": "Duration of the last measured round.",
     "round_deadline_seconds": "Deadline of the last measured round.",
     "round_included_workers": "Workers included in the last measured round.",
@@ -85,6 +88,14 @@ class Snapshot:
         leader_seconds = self.status.job_elapsed_seconds if self.status else {}
         seconds = leader_seconds.get(job.options.job_id, self.wall_time - job.submitted_at)
         return max(seconds, job.elapsed_seconds)
+
+    def get_queued_seconds(self, job: Job) -> float:
+        """Include the current wait."""
+        seconds = self.get_age_seconds(job) - job.elapsed_seconds if job.wait_reason else 0.0
+        return job.queued_seconds + seconds
+
+    def get_progress(self, job: Job) -> api.JobProgress | None:
+        return self.status.job_progress.get(job.options.job_id) if self.status else None
 
 
 async def read_snapshot(coordinator: Coordinator) -> Snapshot:
@@ -242,9 +253,14 @@ class SnapshotGauges(Collector):
         self._add_sample("job_rounds", job.round_count, model=model)
         self._add_sample("job_elapsed_seconds", job.elapsed_seconds, model=model)
         self._add_sample("job_sent_bytes", job.sent_byte_count, model=model)
-        if job.is_active:
+        self._add_sample("job_queued_seconds", self._snapshot.get_queued_seconds(job), model=model)
+        if reason := get_wait_reason(job):
+            self._add_sample("job_waiting", 1, model=model, reason=reason.partition(":")[0])
+        if job.is_active and not job.wait_reason:
             age_seconds = self._snapshot.get_age_seconds(job) - job.elapsed_seconds
             self._add_sample("job_commit_age_seconds", age_seconds, model=model)
+        if progress := self._snapshot.get_progress(job):
+            self._add_sample("job_workers", progress.worker_count, model=model)
 
     def _add_round(self, record: RoundRecord) -> None:
         phases = record.phase_seconds

@@ -5,7 +5,7 @@ from typing import Literal, get_args
 
 import msgspec
 
-from dualgap.coordinator.web.metrics import SNAPSHOT_TIMEOUT, Snapshot
+from dualgap.coordinator.web.metrics import Snapshot
 from dualgap.protocol import api
 from dualgap.protocol.records import Job
 from dualgap.protocol.views import get_node_state
@@ -14,64 +14,80 @@ from dualgap.protocol.views import get_node_state
 MIN_STALL_SECONDS = 10.0
 # Loading rows and validating a candidate may take this long, unless the leader reports an error.
 LOADING_STALL_SECONDS = 300.0
-MAX_NAMED_NODE_COUNT = 3
+MAX_NAMED_COUNT = 3
 
 
 class Health(msgspec.Struct, frozen=True):
-    """An outage stops reads or training. Faults are tolerated. causes lists outages first."""
+    """An outage stops reads or training. Faults are tolerated. causes lists outages first.
+
+    errors has the distinct messages of the failed calls behind them.
+    """
 
     level: Literal["healthy", "degraded", "outage"]
     causes: list[str]
-    stalled_job: str | None
+    stalled_jobs: list[str]
+    errors: list[str]
 
 
 def find_current_job(jobs: Sequence[Job]) -> Job | None:
-    """Return the job that runs, or runs next. jobs is in submission order."""
+    """Return the first of the running jobs with the highest priority, or else of the waiting."""
     active = (job for job in jobs if job.is_active)
-    return max(active, key=lambda job: job.options.priority, default=None)
+    return max(active, key=lambda job: (not job.wait_reason, job.options.priority), default=None)
 
 
-def assess_health(snapshot: Snapshot, progress: api.JobStatus | None) -> Health:
-    """progress is the leader's report on the current job."""
-    outages, faults, stalled_job = [], list[str](), None
+def assess_health(snapshot: Snapshot) -> Health:
+    outages, faults, errors = [], list[str](), list[str]()
     if snapshot.status is None:
-        cause = snapshot.status_error.removeprefix("the cluster has no leader").lstrip(": ")
-        outages.append(f"No leader: {cause or 'none has been elected'}")
+        outages.append("No leader")
+        errors.append(snapshot.status_error)
     else:
         outages += _list_outages(snapshot.status)
         faults += _list_faults(snapshot.status)
     if snapshot.state is None:
-        is_repeated = snapshot.status_error.endswith(snapshot.state_error)
-        outages.append(
-            "Models cannot be read" + ("" if is_repeated else f": {snapshot.state_error}")
-        )
+        outages.append("Models cannot be read")
+        errors.append(snapshot.state_error)
     jobs = snapshot.state.jobs if snapshot.state else []
-    if job := find_current_job(jobs):
-        error = progress and progress.last_error
-        idle_seconds = _compute_idle_seconds(snapshot, job, jobs)
-        if idle_seconds > _compute_stall_seconds(job, progress or api.JobStatus(job, ())):
-            stalled_job = job.options.job_id
-            outages.append(f"Job {stalled_job} is stalled" + (f": {error}" if error else ""))
+    stalled = [job for job in jobs if _is_stalled(snapshot, job)]
+    stalled_ids = [job.options.job_id for job in stalled]
+    if len(stalled) > MAX_NAMED_COUNT:
+        outages.append(f"{len(stalled)} jobs are stalled")
+    else:
+        outages += (f"Job {job_id} is stalled" for job_id in stalled_ids)
+    errors += (item.last_error or "" for item in map(snapshot.get_progress, stalled) if item)
+    causes = outages + faults
     return Health(
-        "outage" if outages else "degraded" if faults else "healthy", outages + faults, stalled_job
+        "outage" if outages else "degraded" if faults else "healthy",
+        causes,
+        stalled_ids,
+        _remove_repetitions(errors, causes),
     )
 
 
-def _compute_idle_seconds(snapshot: Snapshot, job: Job, jobs: Sequence[Job]) -> float:
-    """Return the time since the last commit of job, or of another job that it has waited for."""
-    now = job.submitted_at + snapshot.get_age_seconds(job)
-    started_jobs = (item for item in jobs if item.round_count or item is job)
-    ages = (now - item.submitted_at - item.elapsed_seconds for item in started_jobs)
-    # A commit after the snapshot was dated by a clock that was ahead.
-    return min(age for age in ages if age > -SNAPSHOT_TIMEOUT)
+def _remove_repetitions(errors: Sequence[str], causes: Sequence[str]) -> list[str]:
+    """Keep the first occurrence of each clause of the messages, unless a cause states it."""
+    seen, messages = {"", "the cluster has no leader", *map(str.lower, causes)}, []
+    for error in errors:
+        clauses = []
+        for clause in map(str.strip, error.split(";")):
+            clause = clause.removeprefix("the cluster has no leader: ")
+            if clause not in seen:
+                seen.add(clause)
+                clauses.append(clause)
+        messages.append("; ".join(clauses))
+    return list(filter(None, messages))
 
 
-def _compute_stall_seconds(job: Job, progress: api.JobStatus) -> float:
-    is_loading = not job.round_count or progress.unloaded_block_count or job.is_validating
-    if is_loading and not progress.last_error:
-        return LOADING_STALL_SECONDS
+def _is_stalled(snapshot: Snapshot, job: Job) -> bool:
+    """A leader counts only its own term, so that the time of an outage is no stall afterwards."""
+    if not job.is_active or job.wait_reason:
+        return False
+    age_seconds = snapshot.get_age_seconds(job) - job.elapsed_seconds
+    progress = snapshot.get_progress(job) or api.JobProgress(0, age_seconds, job.round_count > 0)
+    is_loading = not progress.has_recent_round or progress.unloaded_block_count
+    if (is_loading or job.is_validating) and not progress.last_error:
+        return progress.idle_seconds > LOADING_STALL_SECONDS
     deadlines = [record.deadline_seconds for record in job.recent_rounds[-1:]]
-    return max(MIN_STALL_SECONDS, 2 * sum(deadlines))
+    return progress.idle_seconds > max(MIN_STALL_SECONDS, 2 * sum(deadlines))
 
 
 def _list_outages(status: api.ClusterStatus) -> Iterator[str]:
@@ -92,7 +108,7 @@ def _list_faults(status: api.ClusterStatus) -> Iterator[str]:
         nodes = [node for node in status.nodes if node.role == role]
         for state in ("absent", "suspended"):
             if ids := [node.node_id for node in nodes if get_node_state(node) == state]:
-                names = f": {', '.join(ids)}" if len(ids) <= MAX_NAMED_NODE_COUNT else ""
+                names = f": {', '.join(ids)}" if len(ids) <= MAX_NAMED_COUNT else ""
                 yield f"{len(ids)} of {len(nodes)} {role}s {state}{names}"
     if addresses := [node.address for node in status.metadata_nodes if not node.is_live]:
         node_count = len(status.metadata_nodes)

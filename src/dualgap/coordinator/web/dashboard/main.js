@@ -13,7 +13,7 @@ const STALE_TIMEOUT_MS = 1500;
 const digests = {};
 const sections = { phases: [], active_jobs: [], finished_jobs: [], models: [] };
 // The last results of reads that need a quorum. time is the coordinator's, in Unix seconds.
-let committed = { time: null, job: null, rounds: [], stalledJobId: null, jobAges: new Map() };
+let committed = { time: null, job: null, rounds: [], stalledJobIds: [], jobProgress: new Map() };
 let leaderTime = null;
 let isOutage = false;
 // The coordinator's clock minus the browser's, which dates the page while no response arrives.
@@ -24,9 +24,9 @@ function getPinnedJobId() {
   return new URLSearchParams(location.hash.slice(1)).get("job") ?? "";
 }
 
-function createUnansweredState(level, cause) {
+function createUnansweredState(level, cause, errors = []) {
   const time = Date.now() / 1000 + clockOffset;
-  return { time, has_leader: false, has_quorum: false, health: { level, causes: [cause] }, sections: {} };
+  return { time, has_leader: false, has_quorum: false, health: { level, causes: [cause], errors }, sections: {} };
 }
 
 /** Return the coordinator's state, or one that says why it did not answer. */
@@ -46,7 +46,7 @@ async function fetchState(pinnedId) {
     clockOffset = body.time - Date.now() / 1000;
     return body;
   } catch (error) {
-    return createUnansweredState("outage", `This coordinator does not answer: ${error.message}`);
+    return createUnansweredState("outage", "This coordinator does not answer", [error.message]);
   }
 }
 
@@ -61,7 +61,8 @@ function storeState({ time, job, health, ...state }) {
   const knownRounds = job?.id === committed.job?.id ? committed.rounds : [];
   const firstNewRound = newRounds[0]?.round ?? Infinity;
   const rounds = knownRounds.filter(({ round }) => round < firstNewRound).concat(newRounds);
-  committed = { time, job, rounds, stalledJobId: health.stalled_job, jobAges: new Map(Object.entries(state.job_ages)) };
+  const jobProgress = new Map(Object.entries(state.job_progress));
+  committed = { time, job, rounds, stalledJobIds: health.stalled_jobs, jobProgress };
 }
 
 function renderCharts() {

@@ -23,9 +23,11 @@ function renderTable(id, headings, rows) {
   updateChildren(id, [createRow("th", "", headings), ...rows.map((row) => createRow("td", ...row))]);
 }
 
-export function renderHealth({ level, causes }, currentTime) {
+export function renderHealth({ level, causes, errors }, currentTime) {
   document.querySelector("header").className = level;
   updateChildren("health", [createElement("strong", {}, HEALTH_LABELS[level]), ...causes.map((cause) => `. ${cause}`)]);
+  document.getElementById("errors").hidden = !errors.length;
+  updateChildren("error-list", errors.map((error) => createElement("li", {}, error)));
   updateChildren("check-time", [`Checked ${formatTimestamp(currentTime)}`]);
 }
 
@@ -45,13 +47,25 @@ function isActive(job) {
   return ["queued", "running"].includes(job.state);
 }
 
-function createJobState(job, { stalledJobId }) {
-  return createStateLabel(job.id === stalledJobId ? "stalled" : job.state);
+function getJobState(job, { stalledJobIds }) {
+  if (stalledJobIds.includes(job.id)) return "stalled";
+  if (job.state !== "queued") return job.state;
+  if (job.wait_reason?.startsWith("first round")) return "starting";
+  return job.rounds ? "suspended" : "queued";
 }
 
-function formatJobTime(job, { jobAges }) {
-  const seconds = isActive(job) ? jobAges.get(job.id) : job.train_seconds;
+function getWaitReason(job, committed) {
+  return ["queued", "suspended"].includes(getJobState(job, committed)) ? job.wait_reason : null;
+}
+
+/** name is "train_seconds" or "queued_seconds". */
+function formatJobTime(job, { jobProgress }, name) {
+  const seconds = (isActive(job) ? jobProgress.get(job.id) : job)?.[name];
   return seconds == null ? null : formatSeconds(seconds);
+}
+
+function countJobWorkers(job, { jobProgress }) {
+  return isActive(job) ? jobProgress.get(job.id)?.workers : null;
 }
 
 function formatTimeLeft(job) {
@@ -67,7 +81,7 @@ function formatPenalties(options) {
 }
 
 export function renderJob(committed, pinnedId, models) {
-  const { job, stalledJobId } = committed;
+  const { job } = committed;
   document.getElementById("follow-link").hidden = !pinnedId;
   updateChildren("job-title", [job ? `Job ${job.id}` : "Job"]);
   if (!job) {
@@ -76,17 +90,19 @@ export function renderJob(committed, pinnedId, models) {
     updateChildren("job-message", [pinnedId ? `Job ${pinnedId} does not exist` : "No job has been submitted"]);
     return;
   }
-  const isProgressing = job.state === "running" && job.id !== stalledJobId;
+  const state = getJobState(job, committed);
   const served = models.find(({ name }) => name === job.model)?.certified;
   const createFigures = (figures) => Object.entries(figures).map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value ?? MISSING_VALUE)));
   updateChildren("job-figures", createFigures({
-    State: createJobState(job, committed),
+    State: createStateLabel(state),
     Gap: formatGap(job.gap),
     Target: formatGap(job.options.gap),
     Rounds: job.rounds,
-    Time: formatJobTime(job, committed),
-    "Time left": isProgressing ? formatTimeLeft(job) : null,
+    Workers: countJobWorkers(job, committed),
+    Time: formatJobTime(job, committed, "train_seconds"),
+    Queued: formatJobTime(job, committed, "queued_seconds"),
+    "Time left": state === "running" ? formatTimeLeft(job) : null,
     "Last round": job.round_age_seconds == null ? null : formatAge(job.round_age_seconds),
     Sent: formatBytes(job.bytes_sent),
   }));
@@ -101,6 +117,7 @@ export function renderJob(committed, pinnedId, models) {
   const messages = [
     ...job.candidates.map((candidate) =>
       `${formatPenalties(candidate)}: holdout loss ${candidate.holdout_loss?.toPrecision(6) ?? MISSING_VALUE}`),
+    getWaitReason(job, committed) && `Waiting for ${job.wait_reason}`,
     job.reason && `Reason: ${job.reason}`,
     job.unloaded_blocks && `Blocks that no worker has loaded: ${job.unloaded_blocks}`,
     job.last_error && `Last error: ${job.last_error}`,
@@ -131,16 +148,20 @@ export function renderWorkers(rows) {
 export function renderJobs(jobs, committed) {
   const rows = jobs.toSorted((left, right) => right.submitted_at - left.submitted_at).map((job) => [job.id, [
     createElement("a", { href: `#${new URLSearchParams({ job: job.id })}` }, job.id),
-    createJobState(job, committed),
+    createStateLabel(getJobState(job, committed)),
     job.model,
     job.options.datasets.join(", "),
     formatPenalties(job.options),
     job.rounds,
     formatGap(job.gap),
-    formatJobTime(job, committed),
+    formatJobTime(job, committed, "train_seconds"),
     formatTimestamp(job.submitted_at),
+    countJobWorkers(job, committed),
+    getWaitReason(job, committed),
   ]]);
-  const headings = ["Job", "State", "Model", "Datasets", "Penalties", "Rounds", "Gap", "Time", "Submitted"];
+  const headings = [
+    "Job", "State", "Model", "Datasets", "Penalties", "Rounds", "Gap", "Time", "Submitted", "Workers", "Waiting for",
+  ];
   renderTable("jobs", headings, rows);
 }
 

@@ -9,10 +9,10 @@ import msgspec
 from aiohttp import web
 
 from dualgap.coordinator.node import Coordinator
-from dualgap.coordinator.web.dashboard.health import Health, assess_health, find_current_job
+from dualgap.coordinator.web.dashboard.health import assess_health, find_current_job
 from dualgap.coordinator.web.metrics import Snapshot, read_if_available, read_snapshot
 from dualgap.protocol import api, transitions
-from dualgap.protocol.records import Root
+from dualgap.protocol.records import Job, Root
 from dualgap.protocol.views import (
     LEADER_PHASES,
     describe_job,
@@ -51,16 +51,16 @@ def add_dashboard_routes(application: web.Application, coordinator: Coordinator)
             digest = compute_digest(encoded)
             if request.query.get(name) != digest:
                 changed_sections[name] = {"digest": digest, "content": msgspec.Raw(encoded)}
-        health, job = await _read_health_and_job(coordinator, snapshot, request.query)
+        job = await _read_job(coordinator, snapshot, request.query)
         active_jobs = snapshot.state.root.jobs if snapshot.state else ()
         state = {
             "time": snapshot.wall_time,
             "has_leader": snapshot.status is not None,
             "has_quorum": snapshot.state is not None,
-            "health": health,
+            "health": assess_health(snapshot),
             "job": job,
-            "job_ages": {
-                item.options.job_id: snapshot.get_age_seconds(item) for item in active_jobs
+            "job_progress": {
+                item.options.job_id: _describe_progress(snapshot, item) for item in active_jobs
             },
             "sections": changed_sections,
         }
@@ -84,36 +84,39 @@ async def _get_file(request: web.Request) -> web.Response:
     )
 
 
-async def _read_health_and_job(
+async def _read_job(
     coordinator: Coordinator, snapshot: Snapshot, query: Mapping[str, str]
-) -> tuple[Health, dict[str, Any] | None]:
-    """The job is the selected one, or else the current one, or else the newest one."""
+) -> dict[str, Any] | None:
+    """Describe the selected job, or else the current one, or else the newest one."""
     jobs = snapshot.state.jobs if snapshot.state else []
-    current = find_current_job(jobs)
-    progress = None
-    if current and snapshot.status:
-        request = api.GetJob(current.options.job_id, current.round_count)
-        progress, _ = await read_if_available(coordinator.call_leader(request))
-    health = assess_health(snapshot, progress)
-    job = current or (jobs[-1] if jobs else None)
+    job = find_current_job(jobs) or (jobs[-1] if jobs else None)
     if job_id := query.get("job"):
         job = next((job for job in jobs if job.options.job_id == job_id), None)
     if job is None:
-        return health, None
+        return None
     rounds, _ = await read_if_available(coordinator.reader.read_rounds(job))
     rounds, age_seconds = rounds or (), snapshot.get_age_seconds(job)
     has_selection = job.candidates and job.state == "certified"
     known_round = query.get("after_round", "")[:18]
     is_known = query.get("known_job") == job.options.job_id and known_round.isdecimal()
     after_round = int(known_round) if is_known else 0
-    progress = progress if progress and job is current else api.JobStatus(job, ())
-    return health, describe_job(job) | {
+    progress = snapshot.get_progress(job) or api.JobProgress()
+    return describe_job(job) | {
         "round_history": [record for record in rounds if record.round > after_round],
         "seconds_left": estimate_job_seconds_left(job, rounds, age_seconds),
         "round_age_seconds": age_seconds - rounds[-1].elapsed_seconds if rounds else None,
         "selected_version": job.evaluated_version if has_selection else None,
         "unloaded_blocks": progress.unloaded_block_count,
         "last_error": progress.last_error,
+    }
+
+
+def _describe_progress(snapshot: Snapshot, job: Job) -> dict[str, float | None]:
+    progress, queued_seconds = snapshot.get_progress(job), snapshot.get_queued_seconds(job)
+    return {
+        "train_seconds": snapshot.get_age_seconds(job) - queued_seconds,
+        "queued_seconds": queued_seconds,
+        "workers": progress.worker_count if progress else None,
     }
 
 

@@ -1,0 +1,67 @@
+# Several jobs at once
+
+This replaces the priorities of [job-queue.md](job-queue.md).
+
+## Problem
+
+Release 0.3.0 ran one job at a time, and each job released all state of the previous one. Five jobs of 0.3 s took 10 s each behind one of 12 s.
+With a higher priority they made that job take 52 to 59 s, and a job on 20,000 rows made the next warm start take 4.9 s instead of 1.4.
+
+## State
+
+**Nodes keep state and fencing by plan digest.** [exchange-formats.md](exchange-formats.md#concurrent-jobs) had decided on a `job_id` in every message, and on `CloseJob`. Neither was needed:
+a plan names its job, and the messages without a plan have an attempt id, which is unique. Each heartbeat reply and each load lists the running plans, with the leader's newest id.
+Unlike a message at a job's end, that survives losses and a change of leader. It only decides what may be evicted.
+
+| On a worker | Belongs to |
+|---|---|
+| Mapped and verified blocks, and the cache on disk | All jobs |
+| Solver, duals and the cached model | One job. A later job takes them over if it keeps half of their blocks |
+| Tasks and the newest attempt id | One job. A new state refuses every attempt up to the newest of any evicted one, so no task runs twice |
+
+Stopped jobs are evicted by age, **except the largest, which goes last**. Plain LRU would evict the main job's state first, because it is the oldest when the small models run.
+The leader's block tables and placements follow the same rule.
+
+## Sharing the workers
+
+These options were compared on paper; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Disjoint workers | The main job would lose workers, and with them warm state |
+| The leader grants workers for one attempt at a time | A job of 0.3 s waits for a pass of 5 s in each round, or else holds the workers while it commits |
+| A pass yields at its clock checks | The leader's deadlines still need to know about it, and the simulator cannot block a thread |
+| The operating system shares the cores, and the leader knows who shares (chosen) | |
+
+During an attempt the leader notes the other jobs and the operations on each worker. A worker with `k` more than the rest gets `1 + k` times the time, and its speed is not measured.
+A shared attempt has no predicted time limit, and a limit that was already sent is lifted. In the simulator, with a small job on two of six workers,
+the large job included all workers in 13 of 13 rounds with these rules, and in 5 of 13 without them. Its rounds then wait for those two workers: 1.6 s instead of 0.4, on one simulated core each.
+
+**Wrong guess:** that a neighbor on all of a job's workers delays them equally, so that their speeds remain comparable. That holds for the large job. The small one measured 0.51 for one of its two workers,
+which the large job then used. Now only a job on all workers, with no larger one beside it, measures speeds.
+
+The absence timeout was one value for the cluster, which a job with short rounds would have lowered to 0.5 s for all. Each job now applies its own, and the membership has the longest.
+
+## Admission
+
+A job reserves its duals, its features and its rows on each worker, and its shards on the servers. The rows count only up to 75% of a worker's memory, so that a job that streams them leaves room for small ones.
+A worker is assumed to have `k^(-1/3)` of the features with `k` workers, which fits the 25% of the target size and was not checked elsewhere. An error costs time: a job that runs out of memory beside others
+restarts without the last of them, which waits until a job ends or a node joins. If the present nodes cannot hold it even alone, it waits itself.
+
+A job that is alone still uses all workers, so it is as fast as before. A suspension no longer replaces the runner: it waits before its next round, and so keeps its assignment, timing and last updates.
+
+## Commits
+
+The commits of jobs that wait for the same swap share the next one. If that fails before the swap, each is repeated alone, so a job with a lost blob fails alone.
+Requests of users are not batched: their replies depend on the root directly after their own change. Planning holds the lock of those requests, so submissions of one priority queue before it,
+and the commit of an import waits for one of them instead of 24. Planning outside the lock would gain nothing, because it is Python code on one core.
+
+## Tests
+
+| Changed | Why |
+|---|---|
+| `test_higher_priority_suspends_a_job_that_later_resumes` | It required that a job of equal priority waits. The urgent job no longer waits for the other's commit either |
+| `test_suspended_job_keeps_its_feedback_and_the_last_updates`, `test_every_fifth_model_is_evaluated_and_published` | They blocked a runner until its suspension replaced it. They now release it. A job that continues in place needs no drift shifts |
+| `check_priorities` of the mixed load | It no longer requires that one job runs at a time. A lower priority still commits at most once |
+| `test_only_the_current_job_can_stall` | Every running job can stall, by the leader's clock |
+| `test_preload_may_overtake_the_first_load_of_a_job` | Loads share no lock any more |
