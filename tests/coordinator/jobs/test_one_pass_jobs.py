@@ -1,0 +1,152 @@
+"""A refresh that its first pass certifies, with faults in that pass. All times are virtual.
+
+The simulator audits both manifests, and compares each bound with an independent optimum.
+"""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from dualgap.training.evaluation import Evaluation
+from dualgap.training.messages import RunAttempt, RunTask
+from dualgap.worker.attempt_control import AttemptControl
+from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
+from tests.simulation.runner import wait_until
+from tests.simulation.violations import Violation
+
+STALL_SECONDS = 5.0
+# The first model has a gap of about 2e-3 with its own duals, and 7e-4 with those of its pass.
+TARGET_GAP = 1.3e-3
+
+
+class RefreshExperiment(Experiment):
+    def run_refresh(self, rule):
+        """Apply a rule of MessageBus from the commit of the statistics on. Return the version."""
+
+        def apply_rule(*message):
+            job = self.states[-1].find_job("refresh")
+            return rule(*message) if job and job.is_active and job.round_count else 0
+
+        async def run_job(job_id, gap):
+            self.calls.clear()
+            options = JobOptions(job_id, "model", ("window",), l2="10/n", gap=gap, warm_start=True)
+            await self.simulation.client.send_change(api.SubmitJob(options))
+            await wait_until(lambda: self.states[-1].find_job(job_id).state == "certified")
+
+        async def run_jobs():
+            await wait_until(lambda: self.states[-1].datasets)
+            await asyncio.sleep(3.0)
+            await run_job("cold", TARGET_GAP / 30)
+            await self.simulation._workload._import_partitions("window", ("p2",))
+            self.cluster.bus.rules.append(apply_rule)
+            await run_job("refresh", TARGET_GAP)
+            for machine in self.cluster.machines.values():
+                machine.loop.slowdown_factor = 1
+                if machine.loop.is_stopped:
+                    machine.end_outage()
+                elif machine.loop.pause_count:
+                    machine.loop.resume_process()
+
+        self.simulation.run_scenario(run_jobs)
+        self.job = self.states[-1].find_job("refresh")
+        version = self.states[-1].find_version("model", "certified")
+        assert version.round == self.job.round_count == 2
+        assert version.next_manifest == version.dual_manifest == self.job.head
+        return version
+
+    def list_calls(self, request_type):
+        return [request for _, request, _ in self.calls if isinstance(request, request_type)]
+
+    def count_passes(self):
+        requests = self.list_calls(RunAttempt)
+        return len({request.attempt_id for request in requests if request.phase == "pass"})
+
+
+@pytest.fixture(params=range(3))
+def experiment(monkeypatch, request):
+    return RefreshExperiment(monkeypatch, request.param)
+
+
+def stall_first_worker(source, target, name):
+    return STALL_SECONDS * ((target, name) == ("worker-0", "RunAttempt"))
+
+
+def test_refresh_needs_no_evaluation_and_publishes_one_version(experiment):
+    version = experiment.run_refresh(lambda *_: 0)
+    assert {item.phase for item in experiment.list_calls(RunAttempt)} == {"statistics", "pass"}
+    assert version.version == experiment.job.first_version
+    assert version.included_workers == WORKER_COUNT
+
+
+def test_refresh_does_not_wait_for_a_stalled_worker(experiment):
+    version = experiment.run_refresh(stall_first_worker)
+    assert (version.included_workers, experiment.count_passes()) == (WORKER_COUNT - 1, 1)
+    assert experiment.list_calls(RunTask)
+    assert experiment.job.elapsed_seconds < STALL_SECONDS
+
+
+def interrupt_first_worker(experiment, monkeypatch):
+    def create_expired_clock(control, reserved_seconds):
+        request, job = control.request, experiment.states[-1].find_job("refresh")
+        is_interrupted = job and (request.task_id, request.phase) == ("worker-0", "pass")
+        return (lambda: 1.0) if is_interrupted else create_clock(control, reserved_seconds)
+
+    create_clock = AttemptControl.create_clock
+    monkeypatch.setattr(AttemptControl, "create_clock", create_expired_clock)
+
+
+def test_changes_of_an_interrupted_pass_count_in_the_bound(experiment, monkeypatch):
+    interrupt_first_worker(experiment, monkeypatch)
+    version = experiment.run_refresh(lambda *_: 0)
+    calls = experiment.list_attempts("worker-0")
+    (reply,) = (reply for request, reply in calls if request.phase == "pass")
+    assert 0 < reply.completed_fraction < 1
+    assert version.included_workers == WORKER_COUNT
+
+
+def test_simulator_detects_probe_sums_that_count_twice(monkeypatch):
+    def add_blocks_again(evaluation, state, results):
+        scans = [replace(item, completed_fraction=0.5) for item in evaluation._scan_results]
+        return bound_next_dual(evaluation, state, [*results, *scans[:1]])
+
+    bound_next_dual = Evaluation.bound_next_dual
+    monkeypatch.setattr(Evaluation, "bound_next_dual", add_blocks_again)
+    with pytest.raises(Violation, match="gap"):
+        RefreshExperiment(monkeypatch).run_refresh(stall_first_worker)
+
+
+def test_rows_of_a_killed_worker_are_evaluated_in_the_same_round(experiment):
+    def kill_worker(source, target, name):
+        if (target, name) == ("worker-0", "RunAttempt"):
+            experiment.cluster.machines[target].begin_outage(loses_power=False)
+        return 0
+
+    assert experiment.run_refresh(kill_worker).included_workers == WORKER_COUNT - 1
+
+
+@pytest.mark.parametrize("message", ["SumUpdates", "ApplyStep", "RunTask"])
+def test_refresh_survives_a_paused_server_beside_a_stalled_worker(experiment, message):
+    def pause_server(source, target, name):
+        if name == message:
+            experiment.cluster.machines["server-0"].loop.pause_count = 1
+        return stall_first_worker(source, target, name)
+
+    experiment.run_refresh(pause_server)
+    assert experiment.count_passes() == 1
+
+
+@pytest.mark.parametrize("message", ["ApplyStep", "RunTaskReply", "SwapRoot"])
+def test_next_leader_certifies_in_one_committed_pass(experiment, message):
+    killed = []
+
+    def kill_leader(source, target, name):
+        if name == message and not killed:
+            killed.extend(experiment.cluster.list_leaders())
+            killed[0].begin_outage(loses_power=False)
+        return stall_first_worker(source, target, name)
+
+    experiment.run_refresh(kill_leader)
+    assert killed
