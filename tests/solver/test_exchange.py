@@ -169,6 +169,8 @@ def test_cache_evicts_parents_and_the_least_recently_used_sets():
     add_set(compare_sets(sets[3], sets[4])[1])
     assert list(map(is_cached, sets)) == [True, False, False, False, True]
     assert 100_000 < cache.byte_count <= cache.capacity
+    assert cache.find_set(Announcement(sets[4].digest, is_temporary=True))
+    assert not is_cached(sets[4]) and cache.byte_count < 60_000
 
 
 @pytest.mark.parametrize("limit", [1, 7, 8, 9, 128, 129, 2**15, 2**31, 2**63 - 1])

@@ -58,7 +58,6 @@ class WorkerJob:
         self._selection = Selection([], {})
         self._sending_seconds = 0.0
         self._preparation = TaskSet()
-        self._is_temporary = False
 
     async def load_blocks(self, request: LoadBlocks) -> int:
         """Return the stored size of the blocks that were not in memory."""
@@ -88,11 +87,10 @@ class WorkerJob:
     ) -> WorkerResult | TransferFailure:
         if not request.blocks:
             return await self.run_attempt(control)
-        store, exchange = self._store.create_temporary_store(), ShardExchange(self._context)
+        store, exchange = self._store.create_temporary_store(), ShardExchange(self._context, True)
         store.lock = self._store.lock  # Tasks load concurrently, but each scan uses all threads.
         job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem)
         job._blocks = {block.block_id: block for block in request.blocks}
-        job._is_temporary = True
         with contextlib.closing(store):
             return await job.run_attempt(control)
 
@@ -156,7 +154,7 @@ class WorkerJob:
                 await gather_results(transfers)
                 timer.end_phase("push")
                 self._record_result(request, staged_group, result, timer)
-                if not self._is_temporary:
+                if not self._exchange.is_temporary:
                     preparation = self._prepare_next_pass(control, assigned_ids, result.updates)
                     self._preparation.start_task(preparation)
         return WorkerResult(
@@ -198,15 +196,12 @@ class WorkerJob:
                     yield result
                     return
             timer.end_phase("decode")
-            is_temporary = result.is_temporary or self._is_temporary
             apply_models = None
             if control.request.phase == "pass":
                 last, scale = self._find_last_result(control.request), step.parameters.change_scale
                 updates = last.updates if last else None
                 apply_models = partial(self._apply_models, selected, updates, scale)
-            models = await self._exchange.pull_models(
-                control, result.sets, is_temporary, apply_models
-            )
+            models = await self._exchange.pull_models(control, *result, apply_models)
             step = step._replace(models=models)
 
     def _record_result(

@@ -37,10 +37,11 @@ class ShardExchange:
     """It keeps the last model of one feature space, from job to job, so that pulls bring changes.
 
     An attempt uses only models with the digest of its base, and so never an uncommitted one.
+    A temporary exchange serves one backup task, whose sets the servers keep only until its push.
     """
 
-    def __init__(self, context: NodeContext) -> None:
-        self._context = context
+    def __init__(self, context: NodeContext, is_temporary: bool = False) -> None:
+        self._context, self.is_temporary = context, is_temporary
         self._models: list[SelectedModel | None] = []
         self._tasks = TaskSet()
         # The attempt whose step gives the prefetched models, and each shard's address and pull.
@@ -102,6 +103,7 @@ class ShardExchange:
             return model
 
         request, base = control.request, self._find_base(control.request)
+        is_temporary |= self.is_temporary and request.phase != "pass"
         known: list[SelectedModel | None] = [None] * len(sets) if is_temporary else self._models
         with TaskSet() as tasks:
             pulls = [tasks.start_task(get_model(index)) for index in range(len(sets))]
@@ -139,7 +141,8 @@ class ShardExchange:
 
     async def push_updates(self, control: AttemptControl, updates: Sequence[ShardUpdate]) -> None:
         async def push_slice(index: int) -> bool:
-            push = partial(push_update, self._context.network, control.request, updates, index)
+            arguments = self._context.network, control.request, updates, index
+            push = partial(push_update, *arguments, is_temporary=self.is_temporary)
             return await control.call_shard(index, push)
 
         if not all(await gather_results(map(push_slice, range(len(updates))))):
@@ -230,7 +233,12 @@ async def _apply_arrivals(
 
 
 async def push_update(
-    network: Network, request: RunAttempt, updates: Sequence[ShardUpdate], index: int, address: str
+    network: Network,
+    request: RunAttempt,
+    updates: Sequence[ShardUpdate],
+    index: int,
+    address: str,
+    is_temporary: bool = False,
 ) -> bool:
     async def send_update(announcement: Announcement | None) -> bool:
         shard = request.name_shard(index)
@@ -241,6 +249,6 @@ async def push_update(
     if features is None:
         return await send_update(None)
     try:
-        return await send_update(Announcement(features.digest))
+        return await send_update(Announcement(features.digest, is_temporary=is_temporary))
     except UnknownFeatureSetError:
-        return await send_update(features.announce_positions())
+        return await send_update(features.announce_positions(is_temporary))

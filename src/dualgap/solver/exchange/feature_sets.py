@@ -23,7 +23,8 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True):
     """Names a set. Unless added is empty, it also defines it.
 
     The set has the added positions, and those of parent except at the removed indices. valued has
-    the indices in the set of the features with values other than 1. A temporary set is not cached.
+    the indices in the set of the features with values other than 1.
+    is_temporary means that no later call needs the set, so the server does not keep it.
     """
 
     digest: Digest

@@ -77,6 +77,8 @@ class FeatureSetCache:
         """Return None if announcement defines a set that is not cached."""
         if found := self._sets.pop(announcement.digest, None):
             self._sets[announcement.digest] = found
+            if announcement.is_temporary and not announcement.added:
+                self._remove_set(announcement.digest)
         elif not announcement.added:
             raise UnknownFeatureSetError(f"feature set {announcement.digest} is not cached")
         return found

@@ -18,15 +18,21 @@ _MAX_VARINT_SIZE = 10
 # This many consecutive varints of one byte are converted by vector instructions.
 _RUN_LENGTH = 32
 _COUNT = struct.Struct("<Q")
+# Most shards have no valued feature, and so a dozen of these in each update.
+_EMPTY_SEQUENCE = _COUNT.pack(0) + compress_bytes(np.zeros(1, np.uint8))
 
 
 def encode_integers(values: Integers) -> bytes:
+    if not len(values):
+        return _EMPTY_SEQUENCE
     output = np.empty(1 + _MAX_VARINT_SIZE * len(values), np.uint8)
     size = _write_integers(output, np.require(values, np.int64, ["C", "W"]))
     return _COUNT.pack(len(values)) + compress_bytes(output[:size])
 
 
 def decode_integers(buffer: Buffer) -> Integers:
+    if len(buffer) == len(_EMPTY_SEQUENCE) and buffer == _EMPTY_SEQUENCE:
+        return np.zeros(0, np.int64)
     content = decompress_bytes(memoryview(buffer)[_COUNT.size :])
     count = count_integers(buffer)
     values = np.empty(min(count, len(content)), np.int64)

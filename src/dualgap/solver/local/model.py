@@ -17,7 +17,12 @@ from dualgap.solver.kernels.codecs import decode_indices
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.local.feature_space import FeatureSpace, Locations, ScanWeights, StoreWeights
 from dualgap.solver.local.records import MAX_SINGLE, SparseRecords, create_records, store_record
-from dualgap.solver.local.shard_features import ListedFeatures, ShardFeatures, divide_features
+from dualgap.solver.local.shard_features import (
+    ListedFeatures,
+    ShardFeatures,
+    divide_features,
+    map_shards,
+)
 from dualgap.solver.local.square_sums import RecordSums, SquareSums
 from dualgap.solver.method.columns import convert_to_grid
 from dualgap.solver.method.frequent_columns import decode_features, encode_singles
@@ -83,15 +88,19 @@ class LocalModel:
         if self._layout != (layout := (space.generation, *problem.layout)):
             self.release_records()
             self._layout, self._frequent = None, None
-            self._layout, self._shards = layout, divide_features(space, problem.layout)
+            self._shards, self._shard_layout = (
+                divide_features(space, problem.layout),
+                problem.layout,
+            )
+            self._layout = layout
         return [shard.features for shard in self._shards]
 
     def get_weights(self, problem: Problem, models: Sequence[SelectedModel]) -> ScanWeights:
         def decode_weights(store_part: StoreWeights) -> list[bool]:
-            return threads.map_items(
-                lambda pair: store_part(pair[0].list_ranks(), pair[1].compute_weights()),
-                zip(self._shards, models, strict=True),
-            )
+            def store_shard(shard: int) -> bool:
+                return store_part(self._shards[shard].list_ranks(), models[shard].compute_weights())
+
+            return map_shards(self._space, problem.layout, store_shard)
 
         def copy_weights(store_part: StoreWeights) -> list[bool]:
             """A worker has usually set its records for a next pass, and they are in rank order."""
@@ -155,10 +164,10 @@ class LocalModel:
         }
         if shards := [key for key, item in inputs.items() if item != self._shard_inputs.get(key)]:
             self._weights = None
-            if not all(space.threads.map_items(apply_model, shards)):
+            if not all(map_shards(space, problem.layout, apply_model, shards)):
                 self.release_records()
                 self._records, self._pass_inputs = create_records(*layout, True), pass_inputs
-                space.threads.map_items(apply_model, inputs)
+                map_shards(space, problem.layout, apply_model, inputs)
             self.records.private[0] = 0
             self._shard_inputs.update(inputs)
             self._record_keys.update((shard, key) for shard, (key, _) in inputs.items())
@@ -201,14 +210,15 @@ class LocalModel:
         """Encode the changes of the records since apply_models."""
         (words, limb), slot_sums = self._merge_changes(), self.records.slot_sums
 
-        def encode_update(shard: ShardFeatures) -> ShardUpdate:
+        def encode_update(index: int) -> ShardUpdate:
+            shard = self._shards[index]
             binary = _gather_limb(words, limb, shard.list_ranks())
             valued = [
                 _gather_limb(slot_sums, i, shard.valued_slots) for i in range(DUAL_LIMB_COUNT)
             ]
             return ShardUpdate(encode_changes(binary, valued), shard.features)
 
-        return self._space.threads.map_items(encode_update, self._shards)
+        return map_shards(self._space, self._shard_layout, encode_update)
 
     def _select_current_models(
         self, problem: Problem, models: Sequence[SelectedModel | None]

@@ -1,6 +1,6 @@
 """Divides the features of a FeatureSpace among the shards."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 import numpy as np
@@ -12,10 +12,14 @@ from dualgap.solver.exchange.feature_sets import create_feature_set
 from dualgap.solver.exchange.narrow_integers import NarrowIntegers
 from dualgap.solver.kernels.arrays import Indices, Integers
 from dualgap.solver.kernels.limb_tables import encode_tables, find_ranks, gather_table
+from dualgap.solver.kernels.threads import Result
 from dualgap.solver.local.feature_space import FeatureSpace, Locations
 from dualgap.solver.local.numbering import Numbering
 from dualgap.solver.local.scans import Limbs
 
+# A shard's Python code holds the GIL for as long as its kernels take for this many features. With
+# more threads than such parts, passing the GIL tripled the time.
+_MIN_THREAD_FEATURE_COUNT = 2**13
 # Returns the ascending positions of a numbering's features in a shard, and their ranks.
 ListShard = Callable[[int], tuple[Indices, Indices]]
 
@@ -79,12 +83,22 @@ class ListedFeatures:
         return values
 
 
+def map_shards(
+    space: FeatureSpace,
+    layout: ShardLayout,
+    function: Callable[[int], Result],
+    shards: Iterable[int] | None = None,
+) -> list[Result]:
+    """Return function(shard) for some shards or for all, on as many threads as pay."""
+    shards = list(range(layout.shard_count) if shards is None else shards)
+    count = space.numbering.feature_count // (layout.shard_count * _MIN_THREAD_FEATURE_COUNT)
+    return space.threads.deal_items(lambda _, item: function(item), shards, min(count, len(shards)))
+
+
 def divide_features(space: FeatureSpace, layout: ShardLayout) -> list[ShardFeatures]:
     lists = [divide_numbering(numbering, layout) for numbering in space.numberings]
     lists.append(_divide_list(np.sort(space.private_features[1:]), layout))
-    return space.threads.map_items(
-        lambda shard: ShardFeatures(space, layout, shard, *lists), range(layout.shard_count)
-    )
+    return map_shards(space, layout, lambda shard: ShardFeatures(space, layout, shard, *lists))
 
 
 def encode_statistics(space: FeatureSpace, limbs: Limbs, layout: ShardLayout) -> list[bytes]:
@@ -98,7 +112,7 @@ def encode_statistics(space: FeatureSpace, limbs: Limbs, layout: ShardLayout) ->
         return encode_tables(*tables)
 
     lists = [divide_numbering(numbering, layout) for numbering in space.numberings]
-    return space.threads.map_items(encode_update, range(layout.shard_count))
+    return map_shards(space, layout, encode_update)
 
 
 def divide_numbering(numbering: Numbering, layout: ShardLayout) -> ListShard:
