@@ -61,6 +61,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [five-voters.md](five-voters.md) | Five witnesses and etcd members | Current, but the ballots that it calls not built now exist |
 | [cluster-identity.md](cluster-identity.md) | Refusing nodes of another cluster | Current |
 | [stored-weights.md](stored-weights.md) | Stored weights, their migration and the audit | Current |
+| [refresh-import.md](refresh-import.md) | The import and the planning of a refresh, shared files, and the leader's stalls | Current |
 | [model-delivery.md](model-delivery.md) | How readers get a large model: stripes, kernels, and changes that servers compute on request | Current |
 | [sparse-models.md](sparse-models.md) | A model in memory, its files, and the memory limits of nodes | Current |
 | [transport.md](transport.md) | Framing and TLS | Current |

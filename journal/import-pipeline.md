@@ -47,6 +47,7 @@ A file is divided by its content alone. Each part is stored like a file, and the
 Joining sketches loads Numba in the client, which takes about 1 s while other parts are parsed. A worker now has one parser per core, and uses threads only for the cores that remain.
 
 One process still reads and hashes the whole file first, because the content digest of stored partitions is sequential. That took 0.3 s of 5.5 s for 0.7 GB, which bounds the gain from more workers near 20.
+Tables no longer have that limit: see [refresh-import.md](refresh-import.md).
 
 ## Small files
 

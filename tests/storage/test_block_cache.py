@@ -157,3 +157,22 @@ async def test_start_deletes_incomplete_files_and_those_of_earlier_releases():
     disk.corrupt_byte(corrupt, 10)
     disk.write_file(f"{ranges[0].blob}.{ranges[0].digest}", 0, blocks[:1])
     assert (BlockCache(disk, client).list_keys(), list(disk.files)) == ([3], [intact])
+
+
+@use_virtual_time
+async def test_repeated_expiry_check_asks_one_server_for_each_segment(monkeypatch):
+    async def count_digests(address, request, timeout):
+        counts.append(len(request.digests))
+        return await call(address, request, timeout)
+
+    cluster = MemoryCluster(8, 3)
+    client, counts = cluster.create_client(), []
+    segments = {(await put_blocks(client, 1, 100, seed))[1][0].blob for seed in range(40)}
+    cache, call = BlockCache(MemoryDisk(), client), client.network.call
+    assert not await cache._find_deleted_segments(set(segments))
+    monkeypatch.setattr(client.network, "call", count_digests)
+    assert not await cache._find_deleted_segments(set(segments))
+    assert sum(counts) == len(segments)
+    # A replica that is deleted on that server does not make the segment count as deleted.
+    await call("s0", DeleteBlobs(list(segments), ProtectedWriteSequences(2)), 5.0)
+    assert not await cache._find_deleted_segments(set(segments))

@@ -11,8 +11,9 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 # A computation that can be suspended. It yields the number of items processed since its last yield.
 Steps = Generator[int, None, Result]
-# At a few microseconds of Python code per item, a slice takes about 10 ms.
-SLICE_WORK = 4096
+# At a few microseconds of Python code per item, a slice takes about 1 ms. A version read waits for
+# one slice in each of its ten iterations of the event loop.
+SLICE_WORK = 512
 # More threads than a server's bulk reads and writes may occupy. Each starts when first needed.
 _DISK_EXECUTOR = ThreadPoolExecutor(10, "dualgap-disk")
 

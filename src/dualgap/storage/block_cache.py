@@ -49,6 +49,7 @@ class BlockCache:
         self._keys: list[int] | None = None
         self._used_size = self._unwritten_size = 0
         self._requested_blobs: set[Digest] = set()
+        self._segments_by_address: dict[str, set[Digest]] = {}  # From the last check.
         self._add_files(list_cache_files(disk))
 
     def list_keys(self) -> list[int]:
@@ -126,10 +127,20 @@ class BlockCache:
         addresses = [server.address for server in server_set.servers if server.is_live]
         if not addresses or len(server_set.servers) - len(addresses) >= server_set.replica_count:
             raise UnavailableError("all replicas of a segment may be on absent servers")
+
+        async def find_segments(address: str, candidates: set[Digest]) -> None:
+            if candidates:
+                request = FindBlobs(sorted(candidates), includes_recoverable=False)
+                found = await self._blobs.network.call(address, request, EXPIRY_SECONDS)
+                self._segments_by_address.setdefault(address, set()).update(found)
+                segments.difference_update(found)
+
+        # Each server is first asked only for those that it had, instead of all that remain.
+        previous, self._segments_by_address = self._segments_by_address, {}
         for address in addresses:
-            if segments:
-                request = FindBlobs(sorted(segments), includes_recoverable=False)
-                segments -= set(await self._blobs.network.call(address, request, EXPIRY_SECONDS))
+            await find_segments(address, segments.intersection(previous.get(address, ())))
+        for address in addresses:
+            await find_segments(address, segments)
         return segments
 
     async def _fetch_ranges(

@@ -14,10 +14,10 @@ garbage is deleted only with its listed write sequence, and if that exceeds a le
 is still unreferenced after the listing.
 """
 
+import asyncio
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Sequence
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
@@ -25,10 +25,11 @@ from xxhash import xxh3_64_intdigest
 
 from dualgap.errors import UnavailableError
 from dualgap.runtime.concurrency import (
+    Steps,
     gather_results,
     get_loop_time,
     map_concurrently,
-    run_blocking,
+    run_in_slices,
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
@@ -72,10 +73,9 @@ class MaintenanceReport(msgspec.Struct, frozen=True):
     has_all_listings: bool = True
 
 
-@dataclass
-class _Replicas:
+class _Replicas(msgspec.Struct, gc=False):
     length: int
-    write_sequences: dict[str, int] = field(default_factory=dict)  # by server address
+    write_sequences: dict[str, int] = {}  # by server address
 
 
 class _CopyGroup(NamedTuple):
@@ -138,11 +138,12 @@ class _MaintenancePass:
         self._confirmed: set[tuple[Digest, str]] = set()
         self._deleted_count = 0
         self._stored_byte_count = 0
+        self._listing_lock = asyncio.Lock()  # Otherwise each server would add a slice at a time.
 
     async def run_pass(self, confirm_references: ReferenceReader | None) -> MaintenanceReport:
         servers = {server.address: server for server in self._server_set.servers if server.is_live}
         await gather_results(self._collect_garbage(server) for server in servers.values())
-        deficient = await run_blocking(self._plan_copies)
+        deficient = await run_in_slices(self._plan_copies())
         referenced = self._referenced
         if (self._retained or self._unconfirmed_garbage) and confirm_references is not None:
             referenced = frozenset(await confirm_references())
@@ -182,7 +183,14 @@ class _MaintenancePass:
             return
         if not server.is_draining:
             self._servers[server.address] = server
+        async with self._listing_lock:
+            await run_in_slices(self._add_listing(server, listing))
+
+    def _add_listing(
+        self, server: ServerInfo, listing: list[tuple[Digest, int, int]]
+    ) -> Steps[None]:
         for digest, write_sequence, length in listing:
+            yield 1
             self._stored_byte_count += max(0, length)
             if digest not in self._referenced:
                 if write_sequence not in self._protected_write_sequences:
@@ -245,21 +253,24 @@ class _MaintenancePass:
             default=None,
         )
 
-    def _plan_copies(self) -> list[Digest]:
+    def _plan_copies(self) -> Steps[list[Digest]]:
         """Fill _copies and _retained, and return the under-replicated blobs."""
         replica_count = self._server_set.replica_count
         writable = [server for server in self._servers.values() if server.is_writable]
         self._writable_zones = {server.zone for server in writable}
-        counts = (
-            (count, digest)
-            for digest in self._replicas
-            if (count := len(self._list_replicas(digest))) != replica_count
-            or digest in self._unreadable
-            or self._count_required_copies(digest)
-        )
-        deficient = []
+        counts, deficient = [], []
+        for digest in self._replicas:
+            yield 2
+            count = len(self._list_replicas(digest))
+            if (
+                count != replica_count
+                or digest in self._unreadable
+                or self._count_required_copies(digest)
+            ):
+                counts.append((count, digest))
         # Blobs with the fewest replicas come first, because the size of a pass is limited.
         for _, digest in sorted(counts):
+            yield len(writable) // 4
             replicas = self._list_replicas(digest)
             write_sequences = self._replicas[digest].write_sequences
             if copy_count := self._count_required_copies(digest):

@@ -1,14 +1,17 @@
 """Slow and failed workers delay the parts of shared files only briefly."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 import pytest
 
+from dualgap.client.datasets import worker_sources
 from dualgap.client.datasets.worker_scheduler import WorkerScheduler
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
 from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.storage.placement import ServerSet
 from tests.storage.fakes import use_virtual_time
 
 CORE_COUNT = 8
@@ -62,3 +65,28 @@ async def test_unavailable_worker_is_replaced_but_invalid_rows_are_reported():
     assert seconds == pytest.approx(1)
     with pytest.raises(InvalidInputError, match="row 7"):
         await import_parts(6, speeds, {"a": InvalidInputError("row 7")})
+
+
+@use_virtual_time
+async def test_worker_that_falls_behind_gets_the_traffic_fraction_of_a_relay(monkeypatch):
+    async def call(address, request, timeout):
+        fractions[address].append(request.plan.traffic_fraction)
+        await asyncio.sleep(2.0 if address == "a" else 1.0)
+        return True
+
+    async def write_file(blobs, plan, write_part):
+        await gather_results(map(write_part, range(plan.source.part_count)))
+
+    monkeypatch.setattr(worker_sources, "write_file", write_file)
+    fractions, network = defaultdict(list), SimpleNamespace(call=call)
+    connection = SimpleNamespace(network=network, retry_timeout=5.0, blobs=None)
+    files = worker_sources.WorkerFiles(connection, [])
+    source = SourceDescription("", "", None, 10**6, 0, part_bounds=tuple(range(161)))
+    plan = PartitionPlan(source, "", 1.0, 1, 1)
+    await gather_results(
+        files._write_parts([(None, [SimpleNamespace(node_id=name, address=name)])], None, plan)
+        for name in "abcd"
+    )
+    server_set = ServerSet((None,) * 8, 3)
+    relays = {name: list(map(server_set.is_relay_faster, fractions[name])) for name in fractions}
+    assert not any(relays["b"] + relays["a"][:16]) and all(relays["a"][-80:])

@@ -152,6 +152,7 @@ class _ImportPlanner:
         self._listed_owners = set[tuple[str, str]]()
         self._written: dict[bytes, Partition] = {}
         self._dictionary: Dictionary | None = None
+        self._last_plan: tuple[object, tuple[ImportResult, AddPartitions]] | None = None
         self._dictionaries = ImportDictionaries(connection.blobs, lease.write_sequence)
         self._repair = PartitionRepair(connection.blobs, self._dictionaries)
 
@@ -168,6 +169,8 @@ class _ImportPlanner:
         listing = await self._update_listing(
             record.specification if record else None, stored, expired_keys
         )
+        if self._last_plan and self._last_plan[0] == (record, listing, min_interval):
+            return self._last_plan[1]
         _require_files(listing, stored if rules.replace else ())
         copies = [item for item in listing.sources if get_content_key(item) in expired_keys]
         sources = merge_equal_files(
@@ -247,6 +250,7 @@ class _ImportPlanner:
             identities,
             (result.min_interval, expired_files),
         )
+        self._last_plan = (record, listing, min_interval), (result, request)
         return result, request
 
     async def _update_listing(

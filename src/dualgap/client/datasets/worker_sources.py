@@ -35,6 +35,8 @@ from dualgap.runtime.retries import retry_unavailable
 from dualgap.schema.specification import ReadOptions
 
 MAX_BATCH_FILE_COUNT, MAX_SMALL_FILE_BYTES = 64, 2**20
+# Relays cost the servers CPU time, so workers with an average share should not use them.
+RELAY_MARGIN = 0.8
 ABSENT_WORKER_REMEDY = "drain the worker to import without its files"
 
 
@@ -44,6 +46,7 @@ class WorkerFiles:
     def __init__(self, connection: Connection, paths: Sequence[AnyLocation]) -> None:
         self._connection = connection
         self._paths = tuple(map(format_location, paths))
+        self._unwritten_rows = Counter[frozenset[str]]()  # Of parts, by the workers that have them.
         self._scheduler = WorkerScheduler(connection)
         self._run_operation = self._scheduler.run_on_first_worker
         self._options: ReadOptions | None = None
@@ -148,16 +151,24 @@ class WorkerFiles:
         options: ReadOptions,
         plan: PartitionPlan,
     ) -> Partition:
-        reader_count = sum(len(workers) for _, workers in copies)
-        fraction = plan.traffic_fraction / min(reader_count, plan.source.part_count)
-        part_plan = replace(plan, traffic_fraction=fraction)
+        """A worker that falls behind the others gets a larger traffic_fraction, and so relays."""
+        node_ids = frozenset(worker.node_id for _, workers in copies for worker in workers)
+        rows, row_count = (
+            self._unwritten_rows,
+            plan.source.estimated_row_count // plan.source.part_count,
+        )
+        rows[node_ids] += row_count * plan.source.part_count
 
         def create_request(file: SourceFile, index: int) -> ImportWorkerPart:
+            fraction = RELAY_MARGIN * rows[node_ids] / len(node_ids) / max(1, rows.total())
+            part_plan = replace(plan, traffic_fraction=fraction)
             return ImportWorkerPart(create_operation_id(), file, options, part_plan, index)
 
-        def write_part(index: int) -> Awaitable[FilePart]:
+        async def write_part(index: int) -> FilePart:
             readers = [(workers, partial(create_request, file, index)) for file, workers in copies]
-            return self._scheduler.run_on_any_worker("part", readers)
+            part: FilePart = await self._scheduler.run_on_any_worker("part", readers)
+            rows[node_ids] -= row_count
+            return part
 
         return await write_file(self._connection.blobs, plan, write_part)
 

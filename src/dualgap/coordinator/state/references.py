@@ -131,10 +131,17 @@ class ReferenceGraph:
         level = [list_references(root)]
         visited: dict[RecordKey, References | None] = {}
         referenced: References = {}
-        while level:
+
+        def list_unvisited_keys() -> Steps[list[RecordKey]]:
+            keys: dict[RecordKey, None] = {}
             for references in level:
                 referenced.update(references)
-            keys = [key for key in _list_record_keys(level) if key not in visited]
+                keys.update(dict.fromkeys(_list_record_keys([references])))
+                yield 1 + len(references) // 8
+            return [key for key in keys if key not in visited]
+
+        while level:
+            keys = await run_in_slices(list_unvisited_keys())
             children = await self.read_references(keys)
             visited.update(children)
             level = list(filter(None, children.values()))
