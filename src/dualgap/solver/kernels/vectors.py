@@ -14,7 +14,14 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
-from dualgap.runtime.intrinsics import build_broadcast, call_llvm, get_address
+from dualgap.runtime.intrinsics import (
+    INT64,
+    build_broadcast,
+    build_load,
+    build_store,
+    call_llvm,
+    get_address,
+)
 from dualgap.runtime.kernels import compile_inline_kernel
 from dualgap.solver.kernels.arrays import Floats
 
@@ -108,6 +115,35 @@ def load_fields(typing_context: Any, record: Any, first_field: Any) -> Any:
         return builder.load(builder.bitcast(address, pointer_type), align=1)
 
     return result(record, first_field), generate_code
+
+
+@_define_intrinsic
+def load_short_fields(typing_context: Any, record: Any, first_field: Any) -> Any:
+    """Read a float32 and two bfloat16. Return them in reverse order and a 0, as float64."""
+    offset = record.offset(first_field.literal_value)
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        address = builder.add(builder.ptrtoint(arguments[0], INT64), INT64(offset))
+        halves = build_load(builder, address, ir.VectorType(ir.IntType(16), 4))
+        halves = _shuffle_lanes(builder, halves, halves.type(None), [4, 3, 4, 2, 0, 1, 4, 4])
+        singles = builder.bitcast(halves, ir.VectorType(ir.FloatType(), 4))
+        return builder.fpext(singles, ir.VectorType(ir.DoubleType(), 4))
+
+    return _VectorType(types.float64, 4)(record, first_field), generate_code
+
+
+@_define_intrinsic
+def add_integer_pair(typing_context: Any, address: Any, first: Any, second: Any) -> Any:
+    """Add to the two int64 at address, with one load and one store."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pair = ir.VectorType(INT64, 2)(None)
+        for lane in range(2):
+            pair = builder.insert_element(pair, arguments[1 + lane], cgutils.int32_t(lane))
+        total = builder.add(build_load(builder, arguments[0], pair.type), pair)
+        build_store(builder, arguments[0], total)
+
+    return types.void(types.int64, types.int64, types.int64), generate_code
 
 
 @_define_intrinsic

@@ -161,12 +161,14 @@ class BlockScanner:
         for part in parts[1:]:
             for total, addend in zip(parts[0].limbs, part.limbs, strict=True):
                 total += addend
+        lower, upper = np.split(parts[0].limbs.binary, 2)
+        binary = np.column_stack([lower[:, 0] + upper[:, 0], upper[:, 1], lower[:, 1]])
         return count, Statistics(
             np.sum([part.dense_sums for part in parts], axis=0),
             compute_factor(*(part.factor for part in parts)),
             sums[:SUM_COUNT],
             float(sums[SUM_COUNT]),
-            parts[0].limbs,
+            Limbs(binary, parts[0].limbs.valued),
             merge_terms([part.terms for part in parts]),
         )
 
@@ -174,12 +176,16 @@ class BlockScanner:
         size, count = len(scan.dense_weights), len(self._space.private_features)
         terms = allocate_aligned((len(NO_TERMS),), np.dtype(np.float64))
         terms[:] = NO_TERMS
+        limb_count, integers = count * (scan.kind == STATISTICS), np.dtype(np.int64)
         return ThreadSums(
             np.zeros(0),
             terms,
             allocate_aligned((size, size), np.dtype(np.float64)),
-            allocate_aligned((VALUED_LIMB_COUNT, size), np.dtype(np.int64)),
-            create_limbs(*[count * (scan.kind == STATISTICS)] * 2),
+            allocate_aligned((VALUED_LIMB_COUNT, size), integers),
+            Limbs(
+                allocate_aligned((2 * limb_count, 2), integers),
+                allocate_aligned((limb_count, VALUED_LIMB_COUNT), integers),
+            ),
             np.zeros((2, count * (scan.kind == SQUARE_SUMS))),
         )
 

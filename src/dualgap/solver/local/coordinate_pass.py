@@ -21,7 +21,7 @@ import numpy as np
 
 from dualgap.runtime.intrinsics import (
     add_element,
-    cast_to_single,
+    fuse_multiply_add,
     get_element_address,
     prefetch_address,
     prevent_unrolling,
@@ -33,6 +33,7 @@ from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
     create_zeros,
     load_fields,
+    load_short_fields,
     load_vector,
     multiply_add,
     store_vector,
@@ -81,8 +82,9 @@ from dualgap.solver.losses.kernels import (
 from dualgap.solver.method.penalty import apply_soft_threshold
 from dualgap.solver.parameters import DualRepair
 
-# Lanes of load_fields(record, "threshold").
+# Lanes of load_fields(record, "threshold"), and of load_short_fields(record, "weight").
 _SLOPE, _OFFSET, _GAIN = 1, 2, 3
+_SHORT_GAIN, _SHORT_SLOPE, _SHORT_WEIGHT = range(3)
 # _STEP is the unrounded step per unit of row weight. The last three are terms of PassMeasures.
 _MATCHING_MARGIN, _LOCAL_MARGIN, _CURVATURE, _STEP, _MEASURES = SCRATCH_FIELDS[:5]
 MEASURE_COUNT = 3
@@ -352,18 +354,16 @@ def _sum_row(
             _prefetch_record(records.wide, chunk.shared[entry + distance])
             sums = _add_entry(sums, records.wide[chunk.shared[entry]], settings, 1.0, common)
     else:
-        margin, slope, change, gain = 0.0, np.float32(0), 0.0, np.float32(0)
+        totals, change = create_zeros(np.float64, 4), 0.0
         for entry in _list_entries(chunk, SHARED_ENDS, row):
             prevent_unrolling()
             _prefetch_record(records.compact, chunk.shared[entry + distance])
             record = records.compact[chunk.shared[entry]]
-            record_gain = cast_to_single(record.gain << 16)
-            margin += record.weight
-            slope += cast_to_single(record.slope << 16)
-            change += record_gain * np.float64(record.change)
-            gain += record_gain
-        change = change * settings.rows.dual_unit + common * np.float64(slope)
-        sums = margin, change, np.float64(gain)
+            fields = load_short_fields(record, "weight")
+            totals = totals + fields
+            change = fuse_multiply_add(fields[_SHORT_GAIN], np.float64(record.change), change)
+        change = change * settings.rows.dual_unit + common * totals[_SHORT_SLOPE]
+        sums = totals[_SHORT_WEIGHT], change, totals[_SHORT_GAIN]
     if settings.has_thresholds:
         for entry in _list_entries(chunk, PRIVATE_ENDS, row):
             prevent_unrolling()

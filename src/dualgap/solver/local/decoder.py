@@ -68,6 +68,7 @@ from dualgap.solver.local.chunks import (
 
 _ALL_ROWS = 2**TILE_ROW_COUNT - 1
 _MAX_PREFETCH_BYTE_COUNT = 8192
+_LINE_ITEM_COUNT = 16
 _to_int64: Any = np.int64
 
 
@@ -182,6 +183,12 @@ def _copy_tile(table: BlockTable, tile: int, chunk: Chunk) -> tuple[int, int]:
 
 
 @compile_inline_kernel
+def _locate_field(chunk: Chunk, field: int, row: int) -> Any:
+    address = get_array_address(chunk.fields) + chunk.fields.strides[0] * field + 8 * row
+    return create_pointer(address, np.float64)
+
+
+@compile_inline_kernel
 def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: int) -> int:
     """Append the tile's rows to the first rows of chunk. Return their total, or -1."""
     block, index = table.blocks[np.uint64(tile >> TILE_SHIFT)], tile & TILE_MASK
@@ -194,19 +201,27 @@ def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: i
     column_count = _unpack_fields(table, block, position, end, starts[-1], size, chunk, first)
     if column_count < 0:
         return -1
-    fields, first_position = chunk.fields, table.first_rows[np.uint64(tile >> TILE_SHIFT)]
+    first_position = table.first_rows[np.uint64(tile >> TILE_SHIFT)]
     intervals = create_pointer(block.interval_address + 2 * first_row, np.uint16)
-    for row in range(size):
-        own = np.uint64(first + row)
-        chunk.positions[own] = first_position + first_row + row
-        fields[OFFSETS, own] += block.margin_shift
-        fields[NEGATIVE_SCALES, own] = block.negative_scale
-        fields[POSITIVE_SCALES, own] = block.positive_scale
-    for row in range(size if block.interval_address else 0):
-        factor = table.factors[np.uint64(block.factor_start + intervals[row])]
-        fields[NEGATIVE_SCALES, np.uint64(first + row)] *= factor
-        fields[POSITIVE_SCALES, np.uint64(first + row)] *= factor
+    # Each loop has one array, and so it is vectorized.
+    positions = create_pointer(get_array_address(chunk.positions) + 8 * first, np.int64)
+    offsets = _locate_field(chunk, OFFSETS, first)
+    margin_shift, factor_start = block.margin_shift, block.factor_start
+    for row in range(TILE_ROW_COUNT):
+        positions[row] = first_position + first_row + row
+    for row in range(TILE_ROW_COUNT):
+        offsets[row] += margin_shift
+    for field in NEGATIVE_SCALES, POSITIVE_SCALES:
+        scales = _locate_field(chunk, field, first)
+        scale = block.negative_scale if field == NEGATIVE_SCALES else block.positive_scale
+        for row in range(TILE_ROW_COUNT):
+            scales[row] = scale
+        for row in range(size if block.interval_address else 0):
+            scales[row] *= table.factors[np.uint64(factor_start + intervals[row])]
     exceptions = has_moved, block.has_uncoded_dense != 0 and not table.has_ranks
+    has_values = starts[-1] + column_count > 0
+    if mask == _ALL_ROWS and not (exceptions[0] or exceptions[1] or has_values):
+        return _merge_binary_lists(starts, size, chunk, first)
     return _merge_lists(table, starts, exceptions, column_count, mask, size, chunk, first)
 
 
@@ -236,15 +251,17 @@ def _unpack_lists(
         if not is_valid or total + count > table.max_tile_nonzero_count:
             return end + 1, (0, 0, 0, 0, 0, 0), False
         address = get_array_address(buffer) + 4 * total
-        is_identity = kind < TIER_COUNT and base + (1 << width) <= block.identity_count
-        position = unpack_array(position, address, count, (base + 1) * is_identity)
+        position = unpack_array(position, address, count, (base + 1) * (kind < TIER_COUNT))
         total += count
         if position >= end:
             return end + 1, (0, 0, 0, 0, 0, 0), False
         items = create_pointer(address, np.uint32)
         if kind < TIER_COUNT:
-            targets = create_pointer(table_address + 4 * base, np.uint32)
-            for entry in range(0 if is_identity else count):
+            max_item = np.uint32(0)
+            for entry in range(count if base + (1 << width) > block.identity_count else 0):
+                max_item = max(max_item, items[entry])
+            targets = create_pointer(table_address - 4, np.uint32)
+            for entry in range(count if max_item > block.identity_count else 0):
                 items[entry] = target = targets[items[entry]]
                 union = np.uint32(union | target)
         elif kind == VALUED:
@@ -331,7 +348,7 @@ def _find_target(table: BlockTable, feature: int) -> int:
 def _append_items(target: int, source: int, count: int) -> tuple[int, int]:
     """Copy count uint32, and up to 16 more. Return the addresses after them."""
     copy_line(target, source)
-    if count > 16:
+    if count > _LINE_ITEM_COUNT:
         for line in range(64, 4 * count, 64):
             prevent_unrolling()
             copy_line(target + line, source + line)
@@ -369,6 +386,52 @@ def _remove_targets(chunk: Chunk, start: int, stop: int) -> int:
         chunk.private[np.uint64(entry - count)] = chunk.buffers.codes[np.uint64(count)] = target
         count += target >> 31
     return count
+
+
+@compile_inline_kernel
+def _merge_binary_lists(starts: tuple[int, ...], size: int, chunk: Chunk, first: int) -> int:
+    """The same as _merge_lists for a whole tile without exceptions and values."""
+    counts = create_pointer(get_array_address(chunk.buffers.counts), np.uint32)
+    tier_0, entry_counts = (
+        get_array_address(chunk.buffers.items),
+        _locate_field(chunk, ENTRY_COUNTS, first),
+    )
+    tier_1, tier_2, tier_3 = tier_0 + 4 * starts[0], tier_0 + 4 * starts[1], tier_0 + 4 * starts[2]
+    ends, stride = get_array_address(chunk.ends) + 4 * first, chunk.ends.strides[0]
+    private_ends = create_pointer(ends + PRIVATE_ENDS * stride, np.uint32)
+    shared_ends = create_pointer(ends + SHARED_ENDS * stride, np.uint32)
+    valued_ends = create_pointer(ends + VALUED_ENDS * stride, np.uint32)
+    private, valued_end, shared_end = (
+        get_array_address(chunk.private),
+        valued_ends[0],
+        shared_ends[0] + 0,
+    )
+    shared = get_array_address(chunk.shared) + 4 * shared_end
+    _append_items(shared, tier_0 + 4 * starts[3], starts[4] - starts[3])
+    for row in range(TILE_ROW_COUNT):
+        count = np.int32(0)
+        for kind in range(VALUED):
+            count = np.int32(count + counts[TILE_ROW_COUNT * kind + row])
+        entry_counts[row] = count
+    for row in range(TILE_ROW_COUNT):
+        valued_ends[row + 1] = valued_end
+    for row in range(size):
+        shared_end += counts[TILE_ROW_COUNT * UNCODED + row]
+        shared_ends[row + 1] = shared_end
+    end = _to_int64(private_ends[0])
+    for row in range(size):
+        prevent_unrolling()
+        address = private + 4 * end
+        address, tier_3 = _append_items(address, tier_3, counts[3 * TILE_ROW_COUNT + row] + 0)
+        address, tier_2 = _append_items(address, tier_2, counts[2 * TILE_ROW_COUNT + row] + 0)
+        address, tier_1 = _append_items(address, tier_1, counts[TILE_ROW_COUNT + row] + 0)
+        address, tier_0 = _append_items(address, tier_0, counts[row] + 0)
+        padding = create_pointer(address, np.uint32)
+        for entry in range(PRIVATE_GROUP_SIZE):
+            padding[entry] = 0
+        end = (address - private >> 2) + PRIVATE_GROUP_SIZE - 1 & -PRIVATE_GROUP_SIZE
+        private_ends[row + 1] = end
+    return first + size
 
 
 @compile_inline_kernel
