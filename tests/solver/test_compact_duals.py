@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.compact_duals import (
     compact_duals,
@@ -34,7 +35,7 @@ def test_slices_and_concatenations_equal_those_of_arrays():
     unset = np.broadcast_to(UNSET_DUAL, 7)
     compact = concatenate_duals([unset, *(compact_duals(array, threads) for array in arrays)])
     expected = np.concatenate([unset, *arrays])
-    assert np.array_equal(expand_duals(compact, threads), expected)
+    assert np.array_equal(expand_duals(compact, ReusableMemory(threads)), expected)
     for start, stop in [
         (0, 0),
         (7, 7 + 2**16),

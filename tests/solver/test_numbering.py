@@ -5,6 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.numbering import (
     EMPTY_NUMBERING,
@@ -46,7 +47,7 @@ def test_ranks_ascend_and_rows_follow_their_features(steps):
         known, expected = expected, np.union1d(expected, features)
         assert bool(numbering.hash_shift) != is_bitmap
         check_ranks(numbering, expected, random)
-        moved = move_rows(np.r_[rows, [[5, 5]]], old, numbering, THREADS)
+        moved = move_rows(np.r_[rows, [[5, 5]]], old, numbering, ReusableMemory(THREADS))
         values = np.append(expected * np.isin(expected, known), 0)
         assert np.array_equal(moved, np.c_[values, -values])
 

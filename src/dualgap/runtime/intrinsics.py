@@ -116,6 +116,16 @@ def _type_multiply_add(typing_context: Any, left: Any, right: Any, addend: Any) 
     return signature, lambda context, builder, _, arguments: builder.fma(*arguments)
 
 
+def _type_move(typing_context: Any, target: Any, source: Any, byte_count: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointers = (builder.inttoptr(address, cgutils.voidptr_t) for address in arguments[:2])
+        cgutils.raw_memmove(builder, *pointers, arguments[2], 1)
+
+    return types.void(types.int64, types.int64, types.int64), generate_code
+
+
+# move_bytes(target, source, byte_count) copies between addresses whose ranges may overlap.
+move_bytes: Callable[[Any, Any, Any], None] = intrinsic(_type_move)
 # left * right + addend with one rounding, also on a CPU that has no instruction for it.
 fuse_multiply_add: Callable[[float, float, float], float] = intrinsic(_type_multiply_add)
 # prefetch_address(address, is_write) never faults. With is_write, which must be a constant, it

@@ -12,6 +12,7 @@ from dualgap.solver.exchange.feature_sets import compare_sets, create_feature_se
 from dualgap.solver.exchange.model_source import host_state
 from dualgap.solver.exchange.narrow_integers import narrow_integers
 from dualgap.solver.exchange.set_cache import AnnouncedSet, create_numbering
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 from dualgap.solver.local.batches import create_batch, create_row_settings
 from dualgap.solver.local.block_scanner import never_expire
@@ -20,7 +21,7 @@ from dualgap.solver.local.chunks import Visits, create_chunk
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
 from dualgap.solver.local.integer_repair import choose_dual_changes
-from dualgap.solver.local.numbering import EMPTY_NUMBERING
+from dualgap.solver.local.numbering import EMPTY_NUMBERING, Numbering, move_rows
 from dualgap.solver.local.pass_runner import PassRows, PassRunner
 from dualgap.solver.local.ranked_copies import create_ranked_copies
 from dualgap.solver.local.records import create_records
@@ -50,6 +51,8 @@ def load_block_kernels() -> None:
     space = FeatureSpace((), Threads(2))
     space.add_blocks({0: block})
     space.create_table(selection, 2)
+    old, new = Numbering(np.array([1, 1 << 32]), 1), Numbering(np.array([3, 2 << 32]), 2)
+    move_rows(np.zeros(2), old, new, space.record_memory)
     create_ranked_copies(space.blocks, space.numbering, (), space.threads)
     pass_rows = PassRows(selection, [block], create_table([block], selection, Targets(())))
     repair, generator = IntegerRepair(0, (0,), (0.0,)), np.random.default_rng(0)
@@ -119,7 +122,7 @@ def load_pass_kernel() -> None:
     settings = PassSettings(create_row_settings(problem), False, False, *terms)
     rows, duals = PassRows([], [], create_table([], [], Targets(()))), np.zeros(0, np.int64)
     model = DenseModel(np.zeros(1), np.eye(1), np.zeros(1), 1.0, np.zeros((1, 2)))
-    records = create_records(EMPTY_NUMBERING, EMPTY_NUMBERING, 1, False)
+    records = create_records(EMPTY_NUMBERING, EMPTY_NUMBERING, 1, False, ReusableMemory(ONE_THREAD))
     generator = np.random.default_rng(0)
     runner = PassRunner(ONE_THREAD, 1, settings, rows, duals, model, records, generator)
     runner.change_duals(_NO_VISITS, np.zeros(0))

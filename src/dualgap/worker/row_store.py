@@ -154,10 +154,10 @@ class RowStore:
             self._shared.evict_stopped_jobs()
         return result
 
-    async def discard_copies(self) -> None:
+    async def release_memory(self) -> None:
         async with self.lock:
             if self._solver:
-                await self.run_solver(WorkerSolver.discard_copies)
+                await self.run_solver(WorkerSolver.release_memory)
 
     async def release_blocks(self, is_released: Callable[[int], bool]) -> None:
         """Release the rows and duals of the selected keys. Their files stay in the cache."""

@@ -73,11 +73,11 @@ class SharedRows:
 
     @contextlib.asynccontextmanager
     async def suspend_copies(self) -> AsyncIterator[None]:
-        """Free the solvers' ranked copies, and let them make none until the context ends."""
+        """Free the solvers' records and ranked copies. They make no copy until the context ends."""
         self._suspension_count += 1
         try:
             for store in list(self.stores):
-                await store.discard_copies()
+                await store.release_memory()
             yield
         finally:
             self._suspension_count -= 1

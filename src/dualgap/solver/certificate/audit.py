@@ -20,6 +20,7 @@ from dualgap.solver.dense.block import DenseBlock, choose_dense_repair, decode_m
 from dualgap.solver.dense.tolerances import MERGED_FACTOR_COUNT, compute_max_tolerances
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import VALUED_LIMB_COUNT
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings
 from dualgap.solver.local.block_scanner import (
@@ -102,8 +103,8 @@ class RowAuditor:
             raise ValueError(f"the {sum(counts)} duals do not match the blocks' row counts")
         space.add_blocks({item.key: block for item, block in zip(selection, blocks, strict=True)})
         space.update_numberings(keeps_features=True)
-        threads = [space.threads] * len(numberings)
-        self._limbs = Limbs(*map(move_rows, self._limbs, numberings, space.numberings, threads))
+        memories = space.record_memory, ReusableMemory(space.threads)
+        self._limbs = Limbs(*map(move_rows, self._limbs, numberings, space.numberings, memories))
         settings, weights = create_row_settings(problem), space.look_up_weights(self._weights.take)
         scanner = BlockScanner(space, selection, settings, self._dense_weights, weights)
         feasible = np.concatenate(duals)  # Adding them clips the duals to their limits.

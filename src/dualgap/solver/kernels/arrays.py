@@ -19,7 +19,7 @@ Floats = NDArray[np.float64]
 Records = NDArray[np.void]
 
 _CACHE_LINE_SIZE = 64
-_MIN_MAPPED_BYTE_COUNT = 2**25
+MIN_MAPPED_BYTE_COUNT = 2**25
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
@@ -34,8 +34,12 @@ def _allocate_zeros(byte_count: int) -> Bytes:
 
     A node's np.zeros would clear it on the heap, in one thread, before it requests huge pages.
     """
-    if byte_count < _MIN_MAPPED_BYTE_COUNT:
+    if byte_count < MIN_MAPPED_BYTE_COUNT:
         return np.zeros(byte_count, np.uint8)
+    return np.frombuffer(map_huge_pages(byte_count), np.uint8)
+
+
+def map_huge_pages(byte_count: int) -> mmap.mmap:
     try:
         memory = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
     except OSError as error:
@@ -43,4 +47,4 @@ def _allocate_zeros(byte_count: int) -> Bytes:
     if sys.platform == "linux":
         with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
             memory.madvise(mmap.MADV_HUGEPAGE)
-    return np.frombuffer(memory, np.uint8)
+    return memory

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from dualgap.runtime.thread_pools import create_thread_pool
 
-_HUGE_PAGE_SIZE = 2**21
+HUGE_PAGE_SIZE = 2**21
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -29,7 +29,7 @@ class Threads:
 
     def copy_array(self, target: NDArray[Any], source: ArrayLike) -> None:
         """Use all threads: in a virtual machine, the first touch of 1 GB can take 4 s."""
-        count = min(self.count, 1 + target.nbytes // _HUGE_PAGE_SIZE)
+        count = min(self.count, 1 + target.nbytes // HUGE_PAGE_SIZE)
         parts = (
             np.array_split(item, count) for item in (target, np.broadcast_to(source, target.shape))
         )

@@ -57,15 +57,14 @@ class Statistics(NamedTuple):
     terms: Floats
 
 
-def create_limbs(binary_count: int, valued_count: int) -> Limbs:
-    integers = np.dtype(np.int64)
-    binary = allocate_aligned((binary_count, BINARY_LIMB_COUNT), integers)
-    return Limbs(binary, allocate_aligned((valued_count, VALUED_LIMB_COUNT), integers))
-
-
 def create_shared_limbs(space: FeatureSpace) -> Limbs:
     space.update_numberings()
-    return create_limbs(*(item.feature_count + 1 for item in space.numberings))
+    (count, slot_count), integers = (
+        (item.feature_count + 1 for item in space.numberings),
+        np.dtype(np.int64),
+    )
+    binary = space.record_memory.allocate_zeros((count, BINARY_LIMB_COUNT), integers)
+    return Limbs(binary, allocate_aligned((slot_count, VALUED_LIMB_COUNT), integers))
 
 
 def add_private_limbs(space: FeatureSpace, private: Limbs, shared: Limbs) -> None:

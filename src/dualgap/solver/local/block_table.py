@@ -235,5 +235,6 @@ def list_tiles(first_rows: Integers) -> Integers:
     """Return the tiles of all blocks, in order."""
     counts = -(-np.diff(first_rows) // TILE_ROW_COUNT)
     starts = (np.arange(len(counts)) << TILE_SHIFT) - (np.cumsum(counts) - counts)
-    tiles: Integers = np.repeat(starts, counts) + np.arange(counts.sum())
+    tiles: Integers = np.repeat(starts, counts)
+    tiles += np.arange(len(tiles), dtype=np.int32)
     return tiles

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.solver.kernels.arrays import Integers
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 
 # A piece fits in the level 2 cache.
@@ -87,9 +88,10 @@ def create_piece(duals: Integers) -> Piece:
     return Piece(values, shift)
 
 
-def expand_duals(duals: AnyDuals, threads: Threads) -> Integers:
-    """Return a copy. All threads write it, because its pages are slow to touch."""
-    source, target = concatenate_duals([duals]), np.empty(len(duals), np.int64)
+def expand_duals(duals: AnyDuals, memory: ReusableMemory) -> Integers:
+    """Return a copy."""
+    source, threads = concatenate_duals([duals]), memory.threads
+    target: Integers = memory.allocate_array((len(duals),), np.dtype(np.int64))
     threads.map_items(lambda rows: source[rows].copy_values(target[rows]), _split_rows(target, 16))
     return target
 

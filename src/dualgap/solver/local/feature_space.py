@@ -20,6 +20,7 @@ from dualgap.solver.kernels.arrays import (
     Singles,
     allocate_aligned,
 )
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import (
     SHARED,
@@ -91,13 +92,15 @@ class FeatureSpace:
     """No method may run at the same time as another.
 
     generation changes with the numberings and the private features. Until reset_count changes,
-    features are only added, and keep their private numbers.
+    features are only added, and keep their private numbers. record_memory serves the shared records
+    and the limbs of the statistics in turn.
     """
 
     def __init__(self, dense_features: tuple[int, ...], threads: Threads) -> None:
         self.dense_features, self.threads = dense_features, threads
         self.blocks: dict[int, PackedBlock] = {}
         self.generation = self.reset_count = 0
+        self.record_memory = ReusableMemory(threads)
         self._reset_numberings()
 
     def _reset_numberings(self) -> None:
@@ -154,9 +157,11 @@ class FeatureSpace:
         self.private_slots = find_feature_ranks(self.slots, self.private_features)
         self._private_numbering = create_hash_table(np.sort(features))
         self._private_numbers = np.append(features.argsort() + 1, 0).astype(np.uint32)
-        is_special = np.zeros(self.numbering.feature_count + 1, bool)
-        is_special[self.private_ranks] = is_special[self.slot_ranks] = True
-        self._special_bits = np.packbits(is_special, bitorder="little")
+        special = np.append(self.private_ranks, self.slot_ranks)
+        self._special_bits = allocate_aligned(
+            (self.numbering.feature_count // 8 + 1,), np.dtype(np.uint8)
+        )
+        np.bitwise_or.at(self._special_bits, special >> 3, (1 << (special & 7)).astype(np.uint8))
         self.generation += 1
         self._uncounted |= self._unnumbered
         self._unnumbered.clear()

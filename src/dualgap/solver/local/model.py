@@ -152,7 +152,7 @@ class LocalModel:
             if self._records is None or self._has_l1 != (problem.l1 > 0):
                 self.release_records()
                 self._has_l1: bool = problem.l1 > 0
-                self._records = create_records(*layout, self._has_l1)
+                self._records = create_records(*layout, self._has_l1, space.record_memory)
             self._is_spread: Flags = space.find_spread_features(thread_count)
             self.records.slot_sums.fill(0)
             self.records.private_sums.fill(0)
@@ -166,7 +166,8 @@ class LocalModel:
             self._weights = None
             if not all(map_shards(space, problem.layout, apply_model, shards)):
                 self.release_records()
-                self._records, self._pass_inputs = create_records(*layout, True), pass_inputs
+                self._records = create_records(*layout, True, space.record_memory)
+                self._pass_inputs = pass_inputs
                 map_shards(space, problem.layout, apply_model, inputs)
             self.records.private[0] = 0
             self._shard_inputs.update(inputs)

@@ -17,12 +17,14 @@ from dualgap.runtime.intrinsics import (
     count_ones,
     count_trailing_zeros,
     get_array_address,
+    move_bytes,
     prefetch_address,
     prefetch_to_level_2,
     set_bits,
 )
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Indices, Integers, allocate_aligned
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 
 # In entries. A miss with a nested page walk takes as long as many hits.
@@ -116,18 +118,36 @@ def list_features(numbering: Numbering, threads: Threads) -> Indices:
     return np.concatenate(map_ranges(numbering, lambda _, features: features, threads))
 
 
-def move_rows(array: NDArray[Any], old: Numbering, new: Numbering, threads: Threads) -> Any:
-    """Return the rows of array, which has the ranks of old, by the ranks of new. Others are 0."""
-    moved = allocate_aligned((new.feature_count + 1, *array.shape[1:]), array.dtype)
+def move_rows(array: NDArray[Any], old: Numbering, new: Numbering, memory: ReusableMemory) -> Any:
+    """Return the rows of array, which has the ranks of old, by those of its superset new.
 
-    def move_range(start: int, features: Indices) -> None:
-        target = moved[start : start + len(features)]
-        array.take(find_feature_ranks(old, features), 0, target, "clip")
-
-    if old.feature_count:
-        array[old.feature_count] = 0
-        map_ranges(new, move_range, threads)
+    Other rows are 0. array must not be used afterwards, because its memory may be reused.
+    """
+    if not old.feature_count:
+        return memory.allocate_zeros((new.feature_count + 1, *array.shape[1:]), array.dtype)
+    added = _list_added_ranks(old, new, memory.threads)
+    if old.feature_count + len(added) != new.feature_count:
+        raise ValueError("the new numbering lacks features of the old one")
+    moved = memory.extend_array(array, new.feature_count + 1)
+    _insert_rows(moved.ctypes.data, moved.strides[0], new.feature_count, added)
+    moved[added] = moved[-1] = 0
     return moved
+
+
+def _list_added_ranks(old: Numbering, new: Numbering, threads: Threads) -> Indices:
+    """Return the ascending ranks in new of the features that old lacks."""
+
+    def search_range(start: int, features: Indices) -> Indices:
+        is_added = find_feature_ranks(old, features) == old.feature_count
+        return (start + np.flatnonzero(is_added)).astype(np.uint32)
+
+    def compare_range(start: int) -> Indices:
+        return _compare_bitmaps(old.words, new.words, start, start + 8 * _RANGE_LENGTH)
+
+    if old.hash_shift or new.hash_shift:
+        return np.concatenate(map_ranges(new, search_range, threads))
+    starts = range(0, len(new.words), 8 * _RANGE_LENGTH)
+    return np.concatenate(threads.map_items(compare_range, starts))
 
 
 @compile_inline_kernel
@@ -235,3 +255,27 @@ def _list_bits(words: Integers, start: int, stop: int) -> Indices:
             features[np.uint64(count)] = 32 * index + count_trailing_zeros(bits)
             bits, count = bits & bits - 1, count + 1
     return features
+
+
+@compile_kernel()
+def _compare_bitmaps(old: Integers, new: Integers, start: int, stop: int) -> Indices:
+    """Return the ranks of the bits that only new has, in the words from start to stop."""
+    stop, last, count = min(stop, len(new) - 1), len(old) - 1, 0
+    ranks = np.empty((new[stop] >> 32) - (new[start] >> 32), np.uint32)
+    for index in range(start, stop):
+        word = new[np.uint64(index)]
+        bits = word & ~old[np.uint64(min(index, last))] & _LOW_MASK
+        while bits:
+            ranks[np.uint64(count)] = (word >> 32) + count_ones(word & (bits & -bits) - 1)
+            bits, count = bits & bits - 1, count + 1
+    return ranks[:count].copy()
+
+
+@compile_kernel()
+def _insert_rows(address: int, row_size: int, row_count: int, indices: Indices) -> None:
+    """Move the leading rows to the first row_count indices that are not among indices."""
+    for count in range(len(indices), 0, -1):
+        start = indices[count - 1] + 1
+        target = address + row_size * start
+        move_bytes(target, target - row_size * count, row_size * (row_count - start))
+        row_count = start - 1

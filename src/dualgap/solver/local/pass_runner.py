@@ -54,6 +54,8 @@ _MAX_REVISIT_COUNT = 16
 # A single thread shuffles the rows of this many calls in one, if it has no others. A call that
 # starts after the time limit has at most this many tiles.
 _MAX_MERGED_CALL_COUNT, _LATE_TILE_COUNT = 4, 16
+# Shuffling this many tiles takes about 2 ms, during which no thread can start a call.
+_MAX_SHUFFLED_TILE_COUNT = 2**17
 # The clock is read between calls, so a call of long rows has fewer. This many take about 30 ms.
 _MAX_CALL_NONZERO_COUNT = 2**21
 
@@ -185,10 +187,11 @@ class PassRunner:
     def _shuffle_visits(self, visits: Visits, call_size: int) -> Generator[Visits, None, None]:
         with closing(list_windows(self._rows.blocks, visits.tiles, self._generator)) as windows:
             for window in windows:
-                tiles, masks = self._generator.permutation(window), visits.masks
-                masks = masks[visits.tiles.searchsorted(tiles)] if len(masks) else masks
-                for start in range(0, len(tiles), call_size):
-                    yield Visits(tiles[start : start + call_size], masks[start : start + call_size])
+                for tiles in _shuffle_tiles(window, call_size, self._generator):
+                    masks = visits.masks
+                    yield Visits(
+                        tiles, masks[visits.tiles.searchsorted(tiles)] if len(masks) else masks
+                    )
 
     def _run_call(self, thread: int, call: Call, model: DenseModel) -> int:
         state, table, key = self._states[thread], self._rows.table, (thread, call.shuffle_seed > 0)
@@ -225,6 +228,17 @@ class PassRunner:
             *create_batch(dense_count),
             allocate_aligned((BATCH_SIZE, *shape), floats),
         )
+
+
+def _shuffle_tiles(
+    tiles: Integers, call_size: int, generator: np.random.Generator
+) -> Iterator[Integers]:
+    """Yield random parts. Many tiles are shuffled in strided slices, while the first ones run."""
+    slice_count = -(-len(tiles) // _MAX_SHUFFLED_TILE_COUNT)
+    for first in generator.permutation(slice_count):
+        shuffled = generator.permutation(tiles[first::slice_count])
+        for start in range(0, len(shuffled), call_size):
+            yield shuffled[start : start + call_size]
 
 
 @compile_kernel()

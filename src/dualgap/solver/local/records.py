@@ -12,6 +12,7 @@ import numpy as np
 from dualgap.runtime.kernels import compile_inline_kernel
 from dualgap.solver.kernels.arrays import Integers, Records, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.local.numbering import Numbering
 
 # Half a cache line. weight is that of the base model. change is the exact change of the binary limb
@@ -46,18 +47,23 @@ class SparseRecords(NamedTuple):
 
 
 def create_records(
-    numbering: Numbering, slots: Numbering, private_count: int, is_wide: bool
+    numbering: Numbering,
+    slots: Numbering,
+    private_count: int,
+    is_wide: bool,
+    memory: ReusableMemory,
 ) -> SparseRecords:
+    """The shared records have arbitrary content."""
     count, slot_count = numbering.feature_count + 1, slots.feature_count + 1
-    compact = allocate_aligned((count * (not is_wide),), COMPACT_TYPE)
-    wide = allocate_aligned((count * is_wide,), RECORD_TYPE)
+    shared = memory.allocate_array((count,), RECORD_TYPE if is_wide else COMPACT_TYPE)
+    shared[-1] = 0
     return SparseRecords(
         numbering,
         slots,
         is_wide,
-        compact,
-        wide,
-        (wide if is_wide else compact).view(np.int64),
+        np.zeros(0, COMPACT_TYPE) if is_wide else shared,
+        shared if is_wide else np.zeros(0, RECORD_TYPE),
+        shared.view(np.int64),
         allocate_aligned((slot_count,), RECORD_TYPE),
         np.zeros((slot_count, DUAL_LIMB_COUNT), np.int64),
         allocate_aligned((private_count,), RECORD_TYPE),

@@ -9,7 +9,6 @@ import numpy as np
 
 from dualgap.runtime.intrinsics import (
     add_element,
-    create_pointer,
     get_array_address,
     prefetch_address,
     prefetch_to_level_2,
@@ -30,6 +29,7 @@ from dualgap.solver.kernels.fixed_point import (
     split_product,
     truncate_weight,
 )
+from dualgap.solver.kernels.vectors import add_integer_pair
 from dualgap.solver.local.batches import (
     BASE_MARGIN,
     BATCH_SIZE,
@@ -81,7 +81,7 @@ NO_TERMS = 0.0, np.inf, np.inf, 0.0, 0.0
 _COEFFICIENTS, _SQUARES = SCRATCH, SCRATCH + 4 * BATCH_SIZE
 # The random lines of other arrays evict the rare private numbers from the cache.
 _PRIVATE_LOOKAHEAD = np.uint64(96)
-_LIMBS_SIZE = 8 * BINARY_LIMB_COUNT
+_LIMBS_SIZE, _PAIR_SIZE = 8 * BINARY_LIMB_COUNT, 16
 
 
 class StatisticsSettings(NamedTuple):
@@ -135,7 +135,8 @@ class ThreadSums(NamedTuple):
     """row_sums is followed by the probe sums of an evaluation, or by the loss of the constant
     model in statistics. factor is triangular.
 
-    limbs and squares are those of the private numbers, whose squares are binary and valued.
+    limbs and squares are those of the private numbers, whose squares are binary and valued. The
+    binary limbs are pairs of a dual and a limit: first for the lower, and then for the upper ones.
     """
 
     row_sums: Floats
@@ -405,17 +406,20 @@ def _start_duals(
 def _add_private_sums(
     chunk: Chunk, start: int, size: int, batch: Floats, private: Integers, shared: Limbs
 ) -> None:
-    cursor = _get_entries(chunk, SHARED_ENDS, start, size)
+    """Only a row whose label is a rate has two limits that are not 0."""
+    cursor, count = _get_entries(chunk, SHARED_ENDS, start, size), len(private) // 2
     for index in range(size):
         dual, upper, lower = _get_coefficients(batch, index)
+        pairs, limit = (private[count:], upper) if upper else (private[:count], lower)
+        address = get_array_address(pairs)
         for entry in range(*_get_groups(chunk, start + index)):
-            cursor = _prefetch_group(chunk, entry, private, cursor, shared.binary)
+            cursor = _prefetch_group(chunk, entry, pairs, cursor, shared.binary)
             for lane in range(PRIVATE_GROUP_SIZE):
-                number = np.int64(chunk.private[entry + np.uint64(lane)])
-                limbs = create_pointer(get_array_address(private) + _LIMBS_SIZE * number, np.int64)
-                limbs[DUAL_CHANNEL] += dual
-                limbs[UPPER_CHANNEL] += upper
-                limbs[LOWER_CHANNEL] += lower
+                number = chunk.private[entry + np.uint64(lane)]
+                add_integer_pair(address + _PAIR_SIZE * number, dual, limit)
+        if upper != 0 and lower != 0:
+            for entry in range(*_get_entries(chunk, PRIVATE_ENDS, start + index, 1)):
+                private[chunk.private[entry], 1] += lower
     _finish_prefetches(chunk, start, size, cursor, shared.binary, shared.valued)
 
 

@@ -13,6 +13,7 @@ from dualgap.solver.kernels.fixed_point import (
     SQUARE_CHANNEL,
     UPPER_CHANNEL,
 )
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.local.batches import RowSettings
 from dualgap.solver.local.block_scanner import BlockScanner, Statistics, merge_terms
 from dualgap.solver.local.block_table import BlockSelection, CorruptBlockError
@@ -51,6 +52,7 @@ class SquareSums:
 
     def __init__(self, space: FeatureSpace) -> None:
         self._space, self._labels, self._limit_bits = space, (0.0, 1.0), FLOAT_BITS
+        self._memory = ReusableMemory(space.threads)
         self._clear_sums()
 
     def _clear_sums(self) -> None:
@@ -147,8 +149,8 @@ class SquareSums:
             self._clear_sums()
         self._labels, (numbering, slots) = labels, self._numberings
         if numbering is not space.numbering:
-            self.shared = move_rows(self.shared, numbering, space.numbering, space.threads)
-            self._slots = move_rows(self._slots, slots, space.slots, space.threads)
+            self.shared = move_rows(self.shared, numbering, space.numbering, self._memory)
+            self._slots = move_rows(self._slots, slots, space.slots, ReusableMemory(space.threads))
             added_count = len(space.private_features) - self._private.shape[1]
             self._private = np.pad(self._private, [(0, 0), (0, added_count)])
             self._numberings = space.numberings

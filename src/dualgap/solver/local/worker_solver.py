@@ -13,6 +13,7 @@ from dualgap.solver.exchange.feature_sets import FeatureSet
 from dualgap.solver.exchange.selections import SelectedModel
 from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings, stack_probes
 from dualgap.solver.local.block_scanner import (
@@ -90,6 +91,7 @@ class WorkerSolver:
     def __init__(self, threads: Threads, can_copy_rows: Callable[[], bool] = lambda: False) -> None:
         self.threads, self._can_copy_rows = threads, can_copy_rows
         self._scan_solver: WorkerSolver | None = None
+        self._dual_memory = ReusableMemory(threads)
         self._create_space((), {})
 
     @property
@@ -109,8 +111,12 @@ class WorkerSolver:
             self._space.remove_blocks(keys)
             self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
 
-    def discard_copies(self) -> None:
+    def release_memory(self) -> None:
+        """Free what the next step can restore from the blocks and the models that it is given."""
         self._space.discard_copies()
+        self._model.release_records()
+        self._space.record_memory.release_pages()
+        self._dual_memory.release_pages()
 
     def count_features(self) -> int:
         return self._space.numbering.feature_count + len(self._space.dense_features)
@@ -144,7 +150,7 @@ class WorkerSolver:
         self._model.release_records()
         if not problem.is_warm:  # Several passes follow.
             self._uncopied_pass_count = 0
-        duals, limbs = expand_duals(step.duals, self.threads), create_shared_limbs(self._space)
+        duals, limbs = expand_duals(step.duals, self._dual_memory), create_shared_limbs(self._space)
         factor, quantum = problem.inherited_dual_factor, step.parameters.passes.quantum
         count, statistics = scanner.add_statistics(problem, factor, quantum, duals, limbs, clock)
         first_rows = scanner.table.first_rows
@@ -166,7 +172,7 @@ class WorkerSolver:
 
     def evaluate_blocks(self, step: StepInput, clock: Clock) -> StepResult:
         scanner = self._create_scanner(step, True)
-        duals = expand_duals(step.duals, self.threads)
+        duals = expand_duals(step.duals, self._dual_memory)
         repair, probes = step.parameters.repair, step.parameters.probes
         count, sums = scanner.evaluate_rows(repair, duals, clock, probes)
         row_sums, probe_sums = tuple(sums[:SUM_COUNT].tolist()), tuple(sums[SUM_COUNT:].tolist())
@@ -217,7 +223,7 @@ class WorkerSolver:
     ) -> StepResult:
         """Run a SOLVE or a REPAIR step. It changes neither step nor last, so it can be repeated."""
         problem, parameters, passes = step.problem, step.parameters, step.parameters.passes
-        duals, generator = expand_duals(step.duals, self.threads), np.random.default_rng(seed)
+        duals, generator = expand_duals(step.duals, self._dual_memory), np.random.default_rng(seed)
         thread_count = self._count_threads(len(duals))
         self._uncopied_pass_count -= self._uncopied_pass_count > 0
         blocks = [self.blocks[item.key] for item in step.selection]
