@@ -5,6 +5,7 @@ import weakref
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy import sparse
 
 from dualgap.model.objective import Objective
@@ -41,7 +42,6 @@ from dualgap.solver.problem import create_problem
 
 BLOCK_COUNT, BLOCK_ROW_COUNT, COLUMN_COUNT = 10, 3001, 200_000
 ALL_KEYS = range(BLOCK_COUNT)
-LABELS = (0.0, 1.0)
 
 
 class Table:
@@ -62,6 +62,9 @@ class Table:
         parts = [slice_rows(self.rows, *BLOCK_ROW_COUNT * np.r_[key, key + 1]) for key in ALL_KEYS]
         dictionaries = create_dictionary(parts[0]), create_dictionary(parts[1]), EMPTY_DICTIONARY
         self.blocks = {key: pack_rows(parts[key], dictionaries[key % 3]) for key in ALL_KEYS}
+        summary, objective = summarize_rows(self.rows), Objective("squared", 0.0, 1.0, True)
+        problem = create_problem(objective, "anchored", 1e-6, summary, COLUMN_COUNT, 1)
+        self.problem = replace(problem, limit_bits=53)  # The expected sums have exact weights.
 
     def get_row_weights(self, keys):
         return self.rows.weights * np.isin(ALL_KEYS, keys).repeat(BLOCK_ROW_COUNT)
@@ -136,7 +139,7 @@ def test_square_sums_follow_added_and_removed_blocks(table, thread_count):
         square_sums.remove_blocks(removed)
         space.remove_blocks(removed)
         space.add_blocks({key: table.blocks[key] for key in keys})
-        square_sums.select_blocks(select_blocks(keys), LABELS)
+        square_sums.select_blocks(select_blocks(keys), table.problem)
         check_square_sums(table, space, square_sums, keys)
         generations.add(space.reset_count)
     assert len(generations) > 1
@@ -150,14 +153,13 @@ def test_removing_large_terms_leaves_no_rounding_error(table, value, weight):
     space.add_blocks({**table.blocks, -1: pack_rows(rows, EMPTY_DICTIONARY)})
     square_sums = SquareSums(space)
     for selected in ([-1, *keys], keys):
-        square_sums.select_blocks(select_blocks(selected), LABELS)
+        square_sums.select_blocks(select_blocks(selected), table.problem)
     check_square_sums(table, space, square_sums, keys)
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_statistics_are_exact_and_give_the_square_sums(table, thread_count, monkeypatch):
-    summary, objective = summarize_rows(table.rows), Objective("squared", 0.0, 1.0, True)
-    problem = create_problem(objective, "anchored", 1e-6, summary, COLUMN_COUNT, 1)
+    problem = table.problem
     space = FeatureSpace(problem.dense_features, Threads(thread_count))
     space.add_blocks(table.blocks)
     square_sums, settings = SquareSums(space), create_row_settings(problem)
@@ -171,7 +173,7 @@ def test_statistics_are_exact_and_give_the_square_sums(table, thread_count, monk
         count, statistics = scanner.add_statistics(problem, 1.0, 1, stored, limbs, never_expire)
         assert count == len(selection)
         square_sums.add_statistics(problem, selection, limbs, statistics)
-        square_sums.select_blocks(select_blocks(keys), LABELS)
+        square_sums.select_blocks(select_blocks(keys), problem)
         check_square_sums(table, space, square_sums, keys)
         add_private_limbs(space, statistics.private_limbs, limbs)
         signs = 1 * np.isin(ALL_KEYS, added) - np.isin(ALL_KEYS, retired)
@@ -204,10 +206,10 @@ def test_removed_block_is_not_retained(table):
     space = FeatureSpace((), Threads(2))
     space.add_blocks({**table.blocks, -1: pack_rows(slice_rows(table.rows, 0, 100))})
     square_sums, reference = SquareSums(space), weakref.ref(space.blocks[-1])
-    square_sums.select_blocks(select_blocks(space.blocks), LABELS)
+    square_sums.select_blocks(select_blocks(space.blocks), table.problem)
     square_sums.remove_blocks([-1])
     space.remove_blocks([-1])
     gc.collect()
     assert reference() is None
-    square_sums.select_blocks(select_blocks(ALL_KEYS), LABELS)
+    square_sums.select_blocks(select_blocks(ALL_KEYS), table.problem)
     check_square_sums(table, space, square_sums, ALL_KEYS)
