@@ -15,7 +15,7 @@ Each depends on the full model and on all links at once, so no smaller cluster a
 `benchmarks.retrain target` on 203 virtual machines (AMD EPYC, shared hosts, no TLS): 64 workers with 8 cores and 32 GB, 128 servers with 2 cores and 8 GB, three coordinators and five metadata nodes.
 Each had 24 GB of free disk, not 32. The cold start's raw files are deleted after their import. Traffic passes a tunnel that uses the machine's cores; it is most of the column `System`. Kernels were compiled for AVX2.
 Nodes logged at the level debug, and `benchmarks.retrain.timeline` made the tables from those logs and from each machine's counters, sampled five times a second.
-Three workers are stopped for four fifths of the time, selected again every 30 s. In a trial such a worker was about seven times slower, not five, because its cores also wake slowly.
+Three workers are stopped for four fifths of the time, selected again every 30 s. In a trial such a worker was seven to eight times slower in an import, not five.
 
 **The limit** is that of [roofline.py](../benchmarks/retrain/roofline.py). It is counted from kernel prototypes and measured links, not from the product:
 
@@ -42,7 +42,7 @@ No step spent over 3% on the disk, or over 7% in injected faults. The last machi
 | Statistics: workers | 31 | 44 | 74 | 49% | 8% | 6% | 9% | 25% | The injected slowdown |
 | Statistics: servers' step | 6.8 | 8.0 | 8.9 | 22% | 45% | 32% | 0% | 0% | A slower machine. Each moved 1.5 GB |
 | First pass: workers | 42 | 58 | 88 | 35% | 9% | 14% | 9% | 28% | The injected slowdown |
-| A later pass, round 5: workers | 19 | 30 | 36 | 41% | 8% | 3% | 10% | 34% | It was mostly idle. In the other five later passes, four times the injected slowdown |
+| A later pass, round 5: workers | 19 | 30 | 36 | 41% | 8% | 3% | 10% | 34% | It was mostly idle. In five of the six other later passes, the injected slowdown |
 | Round 5: servers' step | 3.1 | 4.2 | 4.6 | 21% | 39% | 33% | 0% | 7% | A slower machine. Each moved 0.7 GB |
 | Round 7: backup tasks | 23 | 40 | 69 | 22% | 11% | 7% | 12% | 45% | The injected slowdown |
 | Last evaluation: workers | 9.2 | 15 | 23 | 41% | 8% | 4% | 9% | 34% | The injected slowdown; backup tasks extended it to 40 s |

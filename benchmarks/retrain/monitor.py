@@ -16,7 +16,8 @@ from benchmarks.retrain.readers import MODEL, POLL_SECONDS
 from benchmarks.retrain.usage import UsageLog
 
 READ_TIMEOUT = aiohttp.ClientTimeout(total=5)
-STATUS_POLL_SECONDS = 0.25
+# Each status request makes the leader probe all servers.
+STATUS_POLL_SECONDS = 1.0
 
 
 class Monitor(asyncio.DatagramProtocol):

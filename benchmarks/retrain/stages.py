@@ -19,7 +19,7 @@ from dualgap.synthetic.log_schema import MARKETS
 STAGES = ("cold", "refresh", "undisturbed", "preemption", "sharing", "audit")
 REFRESH_STAGES = STAGES[1:-1]
 # Byte counts arrive with the nodes' heartbeats, so a stage's last ones arrive after it.
-REPORT_DELAY_SECONDS = 1.5
+REPORT_DELAY_SECONDS = 2.5
 Result = dict[str, Any]
 
 
