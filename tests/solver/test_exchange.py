@@ -184,7 +184,7 @@ def test_narrow_integers_keep_every_value(limit):
     selected = SelectableIntegers(values).select_values(np.append(indices, np.uint32(len(values))))
     decoded = decode_narrow_integers(selected.encode_values(), len(indices) + 1)
     assert decoded.widen_values().tolist() == [*values[indices].tolist(), 0]
-    with pytest.raises(ValueError, match="are not 5 values"):
+    with pytest.raises(ValueError, match="expected lengths"):
         decode_narrow_integers(narrow.encode_values(), 5)
 
 

@@ -58,7 +58,7 @@ class SetChange(NamedTuple):
 
     def move_values(self, values: NDArray[Any]) -> NDArray[Any]:
         """Return the 8-byte values of the old set in the order of the new one, or else 0."""
-        return _move_values(values.view(np.int64), self.removed, self.added).view(values.dtype)
+        return move_values(values.view(np.int64), self.removed, self.added).view(values.dtype)
 
 
 def compute_set_digest(positions: Indices, valued_indices: Indices) -> Digest:
@@ -86,7 +86,7 @@ def decode_positions(announcement: Announcement, parent: Indices | None) -> Indi
     removed = decode_indices(announcement.removed)
     earlier_counts: Integers = parent.searchsorted(added)
     indices = earlier_counts - removed.searchsorted(earlier_counts) + np.arange(len(added))
-    positions: Indices = _move_values(parent, removed, indices.astype(np.uint32))
+    positions: Indices = move_values(parent, removed, indices.astype(np.uint32))
     positions[indices] = added
     return positions
 
@@ -108,7 +108,10 @@ def _compare_positions(old: Indices, new: Indices) -> tuple[Indices, Indices]:
 
 
 @compile_kernel()
-def _move_values(values: NDArray[Any], removed: Indices, added: Indices) -> NDArray[Any]:
+def move_values(values: NDArray[Any], removed: Indices, added: Indices) -> NDArray[Any]:
+    """The result is values itself if the set is unchanged."""
+    if not len(removed) + len(added):
+        return values
     moved = np.empty(len(values) - len(removed) + len(added), values.dtype)
     source = target = removed_count = added_count = 0
     while target < len(moved):

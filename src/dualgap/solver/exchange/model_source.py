@@ -8,7 +8,7 @@ import numpy as np
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.exchange.narrow_integers import SelectableIntegers
 from dualgap.solver.exchange.scale_codes import (
-    compute_grid_weights,
+    compute_weights,
     create_constants,
     encode_scales,
     find_grid_indices,
@@ -43,7 +43,7 @@ class _Columns:
     def __init__(self, columns: ShardColumns) -> None:
         self.index = ColumnIndex(columns.positions)
         self.selectable_codes = SelectableIntegers(encode_scales(columns.scales))
-        self.codes = self.selectable_codes.values
+        self.codes = self.selectable_codes.values.convert_large()
 
 
 class _Model(NamedTuple):
@@ -53,8 +53,8 @@ class _Model(NamedTuple):
     weights: SelectableIntegers
 
     def compute_weights(self) -> Floats:
-        codes, indices = self.columns.codes, self.weights.values.widen_values()
-        return compute_grid_weights(create_constants(self.proximal, codes), codes.small, indices)
+        indices = self.weights.values.convert_large()
+        return compute_weights(self.proximal, self.columns.codes, indices)
 
 
 class ModelSource:

@@ -21,15 +21,19 @@ _MAX_OTHER_FRACTION = 0.25
 
 
 class NarrowIntegers(NamedTuple):
-    """small has ESCAPE in place of each element of large, which has any signed integer type."""
+    """small has ESCAPE in place of each element of large, which kernels need as int64."""
 
     small: SignedBytes
     large: NDArray[Any]
 
     def widen_values(self) -> Integers:
-        values = self.small.astype(np.int64)
-        values[np.flatnonzero(self.small == ESCAPE)] = self.large
-        return values
+        return widen_integers(self.convert_large())
+
+    def convert_large(self, is_stored: bool = False) -> "NarrowIntegers":
+        """Return large as int64, or in the smallest type if is_stored."""
+        large = self.large
+        limit = max(int(large.max(initial=0)), ~int(large.min(initial=0))) if is_stored else 2**62
+        return NarrowIntegers(self.small, large.astype(np.min_scalar_type(~limit), copy=False))
 
     def take_values(self, indices: Indices) -> Integers:
         """indices ascends. This reads all bytes up to the last one, at the speed of the memory."""
@@ -48,28 +52,21 @@ class NarrowIntegers(NamedTuple):
         return msgspec.msgpack.encode([*parts, large])
 
 
-def narrow_integers(values: Integers) -> NarrowIntegers:
-    small = _clip_values(values)
-    return NarrowIntegers(small, _shorten_type(values[np.flatnonzero(small == ESCAPE)]))
+NO_INTEGERS = NarrowIntegers(np.zeros(0, np.int8), np.zeros(0, np.int64))
 
 
 def decode_narrow_integers(payload: Buffer, count: int) -> NarrowIntegers:
-    parts = msgspec.msgpack.decode(payload, type=_Encoded)
-    nibbles, small = decompress_bytes(parts[0]), decompress_bytes(parts[1]).view(np.int8).copy()
-    large = decode_integers(parts[2]) if parts[2] else np.zeros(0, np.int64)
-    has_escapes = len(large) == np.count_nonzero(small == ESCAPE)
-    if len(nibbles) == (count + 1) // 2:
-        small = _unpack_nibbles(nibbles, np.append(small, np.int8(0)))[:count]
-    if len(small) != count or not has_escapes:
-        raise ValueError(f"{len(small)} bytes and {len(large)} integers are not {count} values")
-    return NarrowIntegers(small, _shorten_type(large))
+    nibbles, others, large = msgspec.msgpack.decode(payload, type=_Encoded)
+    values = decode_integers(large) if large else NO_INTEGERS.large
+    small = _unpack_nibbles(decompress_bytes(nibbles), decompress_bytes(others), len(values), count)
+    return NarrowIntegers(small, values)
 
 
 class SelectableIntegers:
     """The index len(values) has the value 0."""
 
     def __init__(self, values: Integers) -> None:
-        small, self._large = narrow_integers(values)
+        small, self._large = narrow_integers(values).convert_large(is_stored=True)
         self._small = np.append(small, np.int8(0))
         self.values = NarrowIntegers(self._small[:-1], self._large)
         self._words = _index_escapes(self._small)
@@ -79,17 +76,33 @@ class SelectableIntegers:
         return NarrowIntegers(small, self._large.take(large_indices))
 
 
-def _shorten_type(values: Integers) -> NDArray[Any]:
-    limit = max(int(values.max(initial=0)), ~int(values.min(initial=0)))
-    return values.astype(np.min_scalar_type(~limit))
+# The loops that move exceptions have no branch, which a tenth of the elements would mispredict.
+@compile_kernel()
+def narrow_integers(values: Integers) -> NarrowIntegers:
+    small, large_count = np.empty(len(values), np.int8), 0
+    for index in range(len(values)):
+        is_large = np.uint64(values[index] - ESCAPE - 1) >= 255
+        small[index] = ESCAPE if is_large else values[index]
+        large_count += int(is_large)
+    large, count = np.empty(large_count + 1, np.int64), np.uint64(0)
+    for index in range(len(values) * (large_count > 0)):
+        large[count] = values[index]
+        count += np.uint64(small[index] == ESCAPE)
+    return NarrowIntegers(small, large[:large_count])
 
 
 @compile_kernel()
-def _clip_values(values: Integers) -> SignedBytes:
-    small = np.empty(len(values), np.int8)
-    for index in range(len(values)):
-        small[index] = values[index] if np.uint64(values[index] - ESCAPE) < 256 else ESCAPE
-    return small
+def widen_integers(narrow: NarrowIntegers) -> Integers:
+    (small, large), count = narrow, np.uint64(0)
+    values, indices = np.empty(len(small), np.int64), np.empty(len(large) + 1, np.int64)
+    for index in range(len(small)):
+        values[index] = small[index]
+    for index in range(len(small) * (len(large) > 0)):
+        indices[count] = index
+        count += np.uint64(small[index] == ESCAPE)
+    for item in range(len(large)):
+        values[np.uint64(indices[item])] = large[item]
+    return values
 
 
 @compile_kernel()
@@ -110,24 +123,27 @@ def _pack_nibbles(small: SignedBytes) -> tuple[Bytes, SignedBytes]:
 
 
 @compile_kernel()
-def _unpack_nibbles(nibbles: Bytes, others: SignedBytes) -> SignedBytes:
-    """others has a spare element."""
-    small, other_count = np.empty(2 * len(nibbles), np.int8), 0
+def _unpack_nibbles(nibbles: Bytes, others: Bytes, large_count: int, count: int) -> SignedBytes:
+    small, padded = np.empty(2 * len(nibbles), np.int8), np.zeros(len(others) + 1, np.int8)
+    for index in range(len(others)):
+        padded[index] = others[index]
+        large_count -= others[index] == -ESCAPE
     for index in range(len(nibbles)):
         small[2 * index], small[2 * index + 1] = (
             (nibbles[index] & 15) - 8,
             (nibbles[index] >> 4) - 8,
         )
+    other_count = 0 if len(nibbles) else count
     for index in range(len(small)):
         other_count += small[index] == -8
-    if other_count != len(others) - 1:
-        raise ValueError("the bytes do not match the nibbles that are 0")
-    count = 0
+    if large_count or other_count != len(others) or len(nibbles) not in (0, (count + 1) // 2):
+        raise ValueError("the parts of an array do not have the expected lengths")
+    item = 0
     for index in range(len(small) * (other_count > 0)):
         is_other = small[index] == -8
-        small[index] += others[np.uint64(count)] + 8 & -np.int64(is_other)
-        count += is_other
-    return small
+        small[index] += padded[np.uint64(item)] + 8 & -np.int64(is_other)
+        item += is_other
+    return (small if len(nibbles) else padded)[:count]
 
 
 @compile_kernel()

@@ -9,7 +9,12 @@ from typing import Any
 import numpy as np
 
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
-from dualgap.solver.exchange.narrow_integers import ESCAPE, NarrowIntegers, SignedBytes
+from dualgap.solver.exchange.narrow_integers import (
+    ESCAPE,
+    NarrowIntegers,
+    SignedBytes,
+    widen_integers,
+)
 from dualgap.solver.kernels.arrays import Floats, Integers, Records, Singles
 from dualgap.solver.method.columns import compute_column
 from dualgap.solver.parameters import ProximalParameters
@@ -23,7 +28,6 @@ CONSTANTS_TYPE = np.dtype([(name, "f8") for name in _FIELDS.split()], align=True
 _ONE_EXPONENT, _BIAS = 127, 0x414
 _MAX_PREDICTED_INDEX = 2.0**61
 SHORT_CODE_COUNT = 256
-_SHORT_CODES = np.arange(SHORT_CODE_COUNT) + ESCAPE
 
 
 @compile_inline_kernel
@@ -64,13 +68,6 @@ def add_code_changes(codes: Integers, changes: Integers) -> None:
         codes[index] = (codes[index] + _restore_zero(changes[index])) * (changes[index] != 0)
 
 
-def create_constants(proximal: ProximalParameters, codes: NarrowIntegers) -> Records:
-    """Return a row for each byte from ESCAPE on, and then one for each element of codes.large."""
-    table = np.empty(SHORT_CODE_COUNT + len(codes.large), CONSTANTS_TYPE)
-    _fill_constants(proximal, np.append(_SHORT_CODES, codes.large), table)
-    return table
-
-
 @compile_inline_kernel
 def find_constants(code: Any, escape_count: int) -> tuple[Any, int]:
     """Return the row for the byte that follows escape_count escapes, and the next such count."""
@@ -78,20 +75,25 @@ def find_constants(code: Any, escape_count: int) -> tuple[Any, int]:
     return np.uint64(row), escape_count + (code == ESCAPE)
 
 
-@compile_kernel(_nrt=False)
-def _fill_constants(proximal: ProximalParameters, codes: Integers, table: Records) -> None:
-    for index in range(len(codes)):
-        bits, row = _restore_zero(codes[index]) + _BIAS, table[index]
+@compile_kernel()
+def create_constants(proximal: ProximalParameters, codes: NarrowIntegers) -> Records:
+    """Return a row for each byte from ESCAPE on, and then one for each element of codes.large."""
+    table = np.empty(SHORT_CODE_COUNT + len(codes.large), CONSTANTS_TYPE)
+    for index in range(len(table)):
+        is_short = index < SHORT_CODE_COUNT
+        code = index + ESCAPE if is_short else codes.large[np.uint64(index - SHORT_CODE_COUNT)]
+        bits, row = _restore_zero(code) + _BIAS, table[index]
         square = np.uint32((bits & 0x7FF) << 20 | bits >> 19 & 0xFFFFF).view(np.float32)
         mean = np.uint32((bits >> 11 & 0xFF ^ _ONE_EXPONENT) << 23 | bits >> 39).view(np.float32)
         row.square_sum, column = square, compute_column(proximal, float(square), float(mean))
-        exists = codes[index] != 0  # Otherwise these give a record of zeros.
+        exists = code != 0  # Otherwise these give a record of zeros.
         row.inverse_strength = inverse = 1 / column.strength if exists else 0.0
         row.threshold = column.l1 * inverse if column.l1 else 0.0
         row.weight_spacing = exists * column.weight_spacing
         row.inverse_spacing = exists / column.weight_spacing
         row.momentum, row.gain_factor = column.momentum, column.gain_factor
         row.drift_spacing = column.drift_spacing
+    return table
 
 
 @compile_kernel()
@@ -101,6 +103,14 @@ def compute_grid_weights(table: Records, codes: SignedBytes, indices: Integers) 
         row, escape_count = find_constants(codes[index], escape_count)
         weights[index] = indices[index] * table[row].weight_spacing
     return weights
+
+
+@compile_kernel()
+def compute_weights(
+    proximal: ProximalParameters, codes: NarrowIntegers, indices: NarrowIntegers
+) -> Floats:
+    table = create_constants(proximal, codes)
+    return compute_grid_weights(table, codes.small, widen_integers(indices))
 
 
 @compile_kernel()

@@ -6,30 +6,41 @@ column has 0 for both and for its scale code. Each array is an encoded NarrowInt
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from dualgap.runtime.intrinsics import cast_to_bits
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.exchange.feature_sets import Announcement, FeatureSet, SetChange, compare_sets
+from dualgap.solver.exchange.feature_sets import (
+    Announcement,
+    FeatureSet,
+    SetChange,
+    compare_sets,
+    move_values,
+)
 from dualgap.solver.exchange.narrow_integers import (
+    NO_INTEGERS,
     NarrowIntegers,
     decode_narrow_integers,
     narrow_integers,
+    widen_integers,
 )
 from dualgap.solver.exchange.scale_codes import (
     add_code_changes,
     compute_grid_weights,
+    compute_weights,
     create_constants,
     find_grid_indices,
 )
-from dualgap.solver.kernels.arrays import Bytes, Floats, Integers
+from dualgap.solver.kernels.arrays import Bytes, Floats
 from dualgap.solver.parameters import ProximalParameters
 from dualgap.storage.digests import Digest, compute_digest
 
 # The digests of the parts MODEL and COLUMNS of a shard's state.
 ModelKey = tuple[Digest, Digest]
+_NO_CHANGE = SetChange(np.zeros(0, np.uint32), np.zeros(0, np.uint32))
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -52,12 +63,25 @@ class ModelQuery(msgspec.Struct, frozen=True, array_like=True):
     known: ModelKey | None = None
 
 
+class _Arrays(NamedTuple):
+    weights: NarrowIntegers
+    drifts: NarrowIntegers
+    scales: NarrowIntegers
+
+
 class SelectedValues(msgspec.Struct, frozen=True, array_like=True):
     """The grid indices of the weights and of the drifts, and the scale codes."""
 
     weights: bytes = b""
     drifts: bytes = b""
     scales: bytes = b""
+
+    def decode_arrays(self, count: int) -> _Arrays:
+        """An omitted array is empty."""
+        parts = self.weights, self.drifts, self.scales
+        return _Arrays(
+            *(decode_narrow_integers(item, count) if item else NO_INTEGERS for item in parts)
+        )
 
 
 class ModelSelection(msgspec.Struct, frozen=True, array_like=True):
@@ -92,8 +116,7 @@ class SelectedModel:
     drifts: NarrowIntegers | None
 
     def compute_weights(self) -> Floats:
-        table = create_constants(self.proximal, self.scales)
-        return compute_grid_weights(table, self.scales.small, self.weights.widen_values())
+        return compute_weights(self.proximal, self.scales, self.weights)
 
 
 class ModelPull:
@@ -129,50 +152,58 @@ class ModelPull:
         if reply.changes is not None:
             return self._apply_changes(reply, reply.changes)
         assert reply.values is not None
-        values, count = reply.values, self._features.feature_count
-        scales, weights = (
-            decode_narrow_integers(item, count) for item in (values.scales, values.weights)
-        )
-        drifts = decode_narrow_integers(values.drifts, count) if values.drifts else None
-        return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, drifts)
+        weights, drifts, scales = reply.values.decode_arrays(self._features.feature_count)
+        stored = drifts.convert_large(is_stored=True) if reply.values.drifts else None
+        return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, stored)
 
     def _apply_changes(self, reply: ModelSelection, changes: SelectedValues) -> SelectedModel:
-        known, count = self._known, self._features.feature_count
+        known, change = self._known, self._change or _NO_CHANGE
         assert known is not None and known.drifts is not None
-        change, additions = self._change, reply.values or SelectedValues()
-
-        def move_values(values: np.ndarray) -> np.ndarray:
-            return change.move_values(values) if change else values
-
-        def add_features(values: Integers, payload: bytes) -> NarrowIntegers:
-            if change:
-                values[change.added] = _decode_values(payload, change)
-            return narrow_integers(values)
-
-        scales, drifts = known.scales, known.drifts
-        if change or changes.scales:
-            codes = move_values(scales.widen_values())
-            if changes.scales:
-                code_changes = decode_narrow_integers(changes.scales, count)
-                add_code_changes(codes, code_changes.widen_values())
-            scales = add_features(codes, additions.scales)
-        if changes.drifts:
-            drifts = decode_narrow_integers(changes.drifts, count)
-        elif change:
-            drifts = add_features(move_values(drifts.widen_values()), additions.drifts)
-        table = create_constants(reply.proximal, scales)
-        indices = find_grid_indices(table, scales.small, move_values(known.compute_weights()))
-        if changes.weights:
-            indices += decode_narrow_integers(changes.weights, count).widen_values()
-        weights = add_features(indices, additions.weights)
-        hashes = hash_weights(compute_grid_weights(table, scales.small, indices))
+        differences = changes.decode_arrays(self._features.feature_count)
+        additions = (reply.values or SelectedValues()).decode_arrays(len(change.added))
+        arrays = _Arrays(known.weights, NO_INTEGERS, known.scales), change, differences, additions
+        scales, weights, hashes = _change_model(known.proximal, reply.proximal, *arrays)
         if compute_digest(hashes.data) != reply.checksum:
             raise ChecksumError(f"the changes from model {known.key} do not give {reply.key}")
+        drifts = differences.drifts
+        if not changes.drifts:
+            values = change.move_values(known.drifts.widen_values())
+            values[change.added] = additions.drifts.widen_values()
+            drifts = narrow_integers(values)
+        drifts = drifts.convert_large(is_stored=True)
         return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, drifts)
 
 
-def _decode_values(payload: bytes, change: SetChange) -> Integers:
-    return decode_narrow_integers(payload, len(change.added)).widen_values()
+@compile_kernel()
+def _change_model(
+    known_proximal: ProximalParameters,
+    proximal: ProximalParameters,
+    known: _Arrays,
+    change: SetChange,
+    differences: _Arrays,
+    additions: _Arrays,
+) -> tuple[NarrowIntegers, NarrowIntegers, Bytes]:
+    """Return the scales, the weights and their hashes. As one call, this rarely needs the GIL."""
+    scales, (removed, added) = known.scales, change
+    if len(added) != len(additions.scales.small) or len(added) != len(additions.weights.small):
+        raise ValueError("a reply lacks the values of the added features")
+    if len(removed) + len(added) + len(differences.scales.small):
+        codes = move_values(widen_integers(scales), removed, added)
+        if len(differences.scales.small):
+            add_code_changes(codes, widen_integers(differences.scales))
+        for item, code in enumerate(widen_integers(additions.scales)):
+            codes[added[item]] = code
+        scales = narrow_integers(codes)
+    weights = compute_weights(known_proximal, known.scales, known.weights)
+    weights = move_values(weights.view(np.int64), removed, added).view(np.float64)
+    table = create_constants(proximal, scales)
+    indices = find_grid_indices(table, scales.small, weights)
+    for index, difference in enumerate(widen_integers(differences.weights)):
+        indices[np.uint64(index)] += difference
+    for item, value in enumerate(widen_integers(additions.weights)):
+        indices[added[item]] = value
+    hashes = hash_weights(compute_grid_weights(table, scales.small, indices))
+    return scales, narrow_integers(indices), hashes
 
 
 @compile_kernel()

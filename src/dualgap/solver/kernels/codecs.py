@@ -58,7 +58,8 @@ def decode_indices(buffer: Buffer) -> Indices:
 @compile_kernel()
 def _subtract_neighbors(values: Indices) -> Integers:
     differences = np.empty(len(values), np.int64)
-    differences[:1] = values[:1]
+    if len(values):
+        differences[0] = values[0]
     for index in range(1, len(values)):
         differences[index] = np.int64(values[index]) - np.int64(values[index - 1])
     return differences

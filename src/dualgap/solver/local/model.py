@@ -8,7 +8,12 @@ import numpy as np
 from dualgap.runtime.intrinsics import get_array_address, prefetch_address, prefetch_element
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.exchange.feature_sets import FeatureSet, compare_sets
-from dualgap.solver.exchange.narrow_integers import ESCAPE, NarrowIntegers, SignedBytes
+from dualgap.solver.exchange.narrow_integers import (
+    ESCAPE,
+    NarrowIntegers,
+    narrow_integers,
+    widen_integers,
+)
 from dualgap.solver.exchange.scale_codes import SHORT_CODE_COUNT, create_constants, find_constants
 from dualgap.solver.exchange.selections import ModelKey, SelectedModel
 from dualgap.solver.exchange.updates import ShardUpdate, decode_changes, encode_changes
@@ -26,6 +31,7 @@ from dualgap.solver.local.shard_features import (
 from dualgap.solver.local.square_sums import RecordSums, SquareSums
 from dualgap.solver.method.columns import convert_to_grid
 from dualgap.solver.method.frequent_columns import decode_features, encode_singles
+from dualgap.solver.parameters import ProximalParameters
 from dualgap.solver.problem import Problem
 
 # S_kj is 0 for a feature whose rows have left the worker.
@@ -42,14 +48,13 @@ class _OwnSums(NamedTuple):
     special: RecordSums
 
 
-class _ColumnValues(NamedTuple):
-    """codes selects the rows of constants. changes are those of v in the last step, or empty."""
+class _ShardValues(NamedTuple):
+    """Those of a SelectedModel. changes are those of v in the last step, or empty."""
 
-    sigma: float
-    constants: Records
-    codes: SignedBytes
-    weight_indices: Integers
-    drift_indices: Integers
+    proximal: ProximalParameters
+    scales: NarrowIntegers
+    weights: NarrowIntegers
+    drifts: NarrowIntegers
     changes: Floats = np.zeros(0)
 
 
@@ -137,9 +142,8 @@ class LocalModel:
         def apply_model(shard: int) -> bool:
             model, features = models[shard], self._shards[shard]
             assert model is not None and model.drifts is not None
-            constants = create_constants(model.proximal, model.scales)
-            indices = model.weights.widen_values(), model.drifts.widen_values()
-            values = _ColumnValues(model.proximal.sigma, constants, model.scales.small, *indices)
+            drifts = model.drifts.convert_large()
+            values = _ShardValues(model.proximal, model.scales, model.weights, drifts)
             if last_updates and model.proximal.local_momentum:
                 changes = _decode_last_changes(problem, last_updates[shard], features)
                 changes *= change_scale * problem.scales.dual_unit
@@ -181,12 +185,13 @@ class LocalModel:
         shifts is in units of v.
         """
         self._pass_inputs = None
-        listed, constants = self._find_frequent_columns(problem, models, features)
+        listed, scales = self._find_frequent_columns(problem, models, features)
+        constants = create_constants(models[0].proximal, scales)
         weights = listed.take_values([model.weights for model in models])
         drifts = listed.take_values([model.drifts for model in models if model.drifts])
         _shift_drifts(constants[SHORT_CODE_COUNT:], shifts[listed.indices], drifts)
-        codes = np.full(len(weights), ESCAPE, np.int8)
-        values = _ColumnValues(models[0].proximal.sigma, constants, codes, weights, drifts)
+        indices = narrow_integers(weights), narrow_integers(drifts)
+        values = _ShardValues(models[0].proximal, scales, *indices)
         self._set_records(values, listed.locations)
 
     def encode_frequent_sums(
@@ -194,7 +199,8 @@ class LocalModel:
     ) -> bytes:
         """Return WorkerReport.frequent_sums for the changes since apply_models."""
         (words, limb), own_sums = self._merge_changes(), self._square_sums
-        listed, constants = self._find_frequent_columns(problem, models, features)
+        listed, scales = self._find_frequent_columns(problem, models, features)
+        constants = create_constants(models[0].proximal, scales)
         ranks, special = listed.locations.ranks, listed.locations.special_indices
         changes = words[ranks, limb].astype(np.float64)
         changes[special] += _combine_limbs(
@@ -231,16 +237,15 @@ class LocalModel:
 
     def _find_frequent_columns(
         self, problem: Problem, models: Sequence[SelectedModel], features: bytes
-    ) -> tuple[ListedFeatures, Records]:
-        """From SHORT_CODE_COUNT on, the constants have a row for each feature of the space."""
+    ) -> tuple[ListedFeatures, NarrowIntegers]:
+        """All scale codes are large, so that each has its own row of constants."""
         inputs = features, [model.key[1] for model in models]
         if self._frequent is None or self._frequent[0] != inputs:
             arguments = self._space, problem.layout, self._shards, decode_features(features)
             listed = ListedFeatures(*arguments)
             self._frequent = inputs, listed, listed.take_values([item.scales for item in models])
         _, listed, codes = self._frequent
-        scales = NarrowIntegers(np.full(len(codes), ESCAPE, np.int8), codes)
-        return listed, create_constants(models[0].proximal, scales)
+        return listed, NarrowIntegers(np.full(len(codes), ESCAPE, np.int8), codes)
 
     def _merge_changes(self) -> tuple[Integers, int]:
         """Move the private changes to the shared sums. Return those as rows, and their column."""
@@ -250,7 +255,7 @@ class LocalModel:
         _move_private_changes(records, space.private_ranks, space.private_slots, words[:, limb])
         return words, limb
 
-    def _set_records(self, values: _ColumnValues, locations: Locations) -> bool:
+    def _set_records(self, values: _ShardValues, locations: Locations) -> bool:
         """Return whether the records hold every weight exactly."""
         sums = self._square_sums
         special = sums.get_special_sums(locations, self._is_spread)
@@ -308,12 +313,27 @@ def _shift_drifts(constants: Records, shifts: Floats, indices: Integers) -> None
         )
 
 
-# Without NaN, min and max are single instructions.
-@compile_kernel(_nrt=False, fastmath={"nnan", "nsz"})
+@compile_kernel(fastmath=False)
 def _set_records(
-    values: _ColumnValues, locations: Locations, sums: _OwnSums, records: SparseRecords
+    values: _ShardValues, locations: Locations, sums: _OwnSums, records: SparseRecords
 ) -> bool:
     """Return whether every weight is stored exactly."""
+    constants = create_constants(values.proximal, values.scales)
+    weights, drifts = widen_integers(values.weights), widen_integers(values.drifts)
+    return _store_records(values, constants, weights, drifts, locations, sums, records)
+
+
+# Without NaN, min and max are single instructions.
+@compile_kernel(_nrt=False, fastmath={"nnan", "nsz"})
+def _store_records(
+    values: _ShardValues,
+    constants: Records,
+    weight_indices: Integers,
+    drift_indices: Integers,
+    locations: Locations,
+    sums: _OwnSums,
+    records: SparseRecords,
+) -> bool:
     is_exact, special, escape_count = True, 0, 0
     wide, compact, changes = records.wide, records.compact, values.changes
     ranks, special_indices = locations.ranks, locations.special_indices
@@ -323,19 +343,19 @@ def _set_records(
         upcoming = ranks[np.uint64(min(item + _LOOKAHEAD, len(ranks) - 1))]
         prefetch_address(address + record_size * upcoming, True)
         prefetch_element(sums.shared, upcoming)
-        row, escape_count = find_constants(values.codes[item], escape_count)
-        column, square_sum = values.constants[row], max(sums.min_weight, sums.shared[ranks[item]])
+        row, escape_count = find_constants(values.scales.small[item], escape_count)
+        column, square_sum = constants[row], max(sums.min_weight, sums.shared[ranks[item]])
         is_special = special < len(special_indices) and special_indices[special] == item
         if is_special:
             square_sum = np.float32(min(MAX_SINGLE, sums.special.features[special]))
-        sigma = values.sigma or min(_MAX_SIGMA, max(1.0, column.square_sum / square_sum))
-        weight = values.weight_indices[item] * column.weight_spacing
+        sigma = values.proximal.sigma or min(_MAX_SIGMA, max(1.0, column.square_sum / square_sum))
+        weight = weight_indices[item] * column.weight_spacing
         change = changes[item] if len(changes) else 0.0
         gain, threshold = (
             min(MAX_SINGLE, sigma * column.inverse_strength),
             min(MAX_SINGLE, column.threshold),
         )
-        slope = values.drift_indices[item] * column.drift_spacing - column.momentum * gain * change
+        slope = drift_indices[item] * column.drift_spacing - column.momentum * gain * change
         # A weight of 0 starts at the point within its threshold that is nearest to the end.
         offset = min(threshold, max(-threshold, slope)) * (weight == 0)
         slope, gain = column.gain_factor * (slope - offset), column.gain_factor * gain
