@@ -22,3 +22,8 @@ def wait_until(
             raise TimeoutError(f"waited timeout={timeout} s for {description}")
         time.sleep(0.05)
     return result
+
+
+def require_tight_primal(version, objective, tolerance=1e-9):
+    """The primal of a calibrated model is a bound, which exceeds its objective in third order."""
+    assert -tolerance <= version.primal - objective <= tolerance + 0.01 * version.target_gap

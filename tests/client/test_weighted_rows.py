@@ -9,6 +9,7 @@ from scipy.special import expit
 from dualgap import Client, LocalCluster
 from dualgap.checkpoints.committed_state import find_manifest
 from tests.client.problems import create_problem
+from tests.helpers import require_tight_primal
 
 GAP = 1e-7
 WINDOW = 6
@@ -32,7 +33,7 @@ def require_optimum(client, name, matrix, labels, weights=None, offsets=0.0, los
     version, model = client.get_version(name), client.download_model(name)
     objective, _ = compute_objective_and_gradient(np.r_[model.intercept, model.weights])
     assert version.dual <= optimum <= objective + 1e-12
-    assert objective == pytest.approx(version.primal, abs=1e-9)
+    require_tight_primal(version, objective)
     assert version.gap <= version.target_gap
     assert not client.audit_version(name).mismatches
 

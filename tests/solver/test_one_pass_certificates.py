@@ -113,7 +113,7 @@ def test_bound_covers_any_small_change_of_the_intercept(trait):
                 problem, columns, row_sums, bounds, changed - intercept
             )
             excess = primal - reference.compute_value(weights, changed)
-            assert 0 <= excess <= 0.25 * magnitude**3 + 2 * rounding_error
+            assert 0 <= excess <= 0.09 * magnitude**3 + 2 * rounding_error
 
 
 def test_refreshes_with_a_slow_worker_certify_in_one_pass():

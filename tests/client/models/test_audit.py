@@ -15,7 +15,6 @@ from dualgap.operations import audit_tasks, block_groups
 from dualgap.protocol.api import GetVersion, OpenImport
 from dualgap.rows.packed.reader import decode_block
 from dualgap.solver.local.block_table import pack_rows
-from dualgap.solver.parameters import StepKind
 from dualgap.solver.shard.state import WEIGHTS_PART
 from dualgap.storage.weights import WeightIndex, decode_weight_part, encode_weight_part
 from dualgap.training.manifest import Manifest
@@ -111,7 +110,9 @@ VERSION_CHANGES = {
 def test_audit_recomputes_reported_gap(shared_client, audited_version, on_workers):
     report = shared_client.audit_version(MODEL, on_workers=on_workers)
     assert report.mismatches == []
-    assert report.gap == pytest.approx(audited_version.gap, abs=1e-12)
+    # The audit evaluates the duals of next_manifest, which the job has only bounded.
+    max_excess = 0.25 * audited_version.target_gap if audited_version.next_manifest else 0.0
+    assert -1e-12 <= audited_version.gap - report.gap <= max_excess + 1e-12
 
 
 @for_both_runners
@@ -195,7 +196,8 @@ def test_dual_bound_comes_from_dual_manifest(shared_client, audited_version, mon
 
 
 def test_collected_version_is_not_a_mismatch(shared_client, audited_version, monkeypatch):
-    substitute_version(monkeypatch, replace(audited_version, manifest=MISSING_DIGEST))
+    digests = dict.fromkeys(["manifest", "dual_manifest", "next_manifest"], MISSING_DIGEST)
+    substitute_version(monkeypatch, replace(audited_version, **digests))
     with pytest.raises(CollectedError, match="no longer retained"):
         shared_client.audit_version(MODEL)
 
@@ -243,14 +245,33 @@ def test_audit_on_workers_survives_a_failed_worker():
         assert client.audit_version(MODEL, on_workers=True).mismatches == []
 
 
-def test_calibrated_version_matches(shared_client, unique_name):
+def test_calibrated_version_matches(shared_client, unique_name, monkeypatch):
     generator = np.random.default_rng(0)
     matrix = generator.random((20_000, 60)) < 0.1
     labels = matrix @ generator.normal(size=60) + generator.logistic(size=len(matrix)) > 9
     shared_client.import_matrix(unique_name, matrix * 1.0, labels)
     version = shared_client.train_model(unique_name, unique_name, gap=1e-2)
-    assert read_record(shared_client, version.manifest, Manifest).step.kind == StepKind.CALIBRATE
-    assert shared_client.audit_version(unique_name).mismatches == []
+    assert read_record(shared_client, version.manifest, Manifest).step.intercept_change
+    report = shared_client.audit_version(unique_name)
+    assert report.mismatches == []
+    substitute_version(monkeypatch, replace(version, primal=report.primal - 1e-9))
+    assert "primal=" in shared_client.audit_version(unique_name).mismatches[0]
+
+
+def test_audit_detects_a_dual_bound_above_that_of_the_next_duals(
+    shared_client, unique_name, monkeypatch
+):
+    import_rows(shared_client, unique_name)
+    for gap in np.geomspace(1e-3, 1e-6, 10):
+        version = shared_client.train_model(unique_name, unique_name, gap=float(gap))
+        if version.next_manifest:
+            break
+    report = shared_client.audit_version(unique_name)
+    assert report.mismatches == []
+    substitute_version(monkeypatch, replace(version, dual=report.dual + 1e-9))
+    assert "dual=" in shared_client.audit_version(unique_name).mismatches[0]
+    substitute_version(monkeypatch, replace(version, dual_manifest=version.manifest))
+    assert "next_manifest" in shared_client.audit_version(unique_name).mismatches[0]
 
 
 def test_audit_in_batches_of_one_block_has_the_same_bounds(

@@ -10,7 +10,11 @@ from msgspec.structs import replace
 
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
+from dualgap.solver import completion
+from dualgap.solver.certificate import calibration
+from dualgap.solver.parameters import StepKind
 from dualgap.training.evaluation import Evaluation
+from dualgap.training.manifest import Manifest
 from dualgap.training.messages import RunAttempt, RunTask
 from dualgap.worker.attempt_control import AttemptControl
 from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
@@ -86,6 +90,22 @@ def test_refresh_does_not_wait_for_a_stalled_worker(experiment):
     assert (version.included_workers, experiment.count_passes()) == (WORKER_COUNT - 1, 1)
     assert experiment.list_calls(RunTask)
     assert experiment.job.elapsed_seconds < STALL_SECONDS
+
+
+@pytest.mark.parametrize("has_own_round", [False, True])
+def test_only_a_large_calibration_takes_a_round(monkeypatch, has_own_round):
+    monkeypatch.setattr(calibration, "_MAX_CALIBRATION_ERROR", 1e-5)
+    monkeypatch.setattr(completion, "MAX_UNEVALUATED_CHANGE", 0.0 if has_own_round else 0.1)
+    experiment = Experiment(monkeypatch)
+
+    async def run_job():
+        rounds = await experiment.run_job("job")
+        replicas = experiment.simulation.history.replicas
+        step = replicas.get_record(rounds[-1].version.manifest, Manifest).step
+        assert step.intercept_change
+        assert (step.kind == StepKind.CALIBRATE) == has_own_round
+
+    experiment.simulation.run_scenario(run_job)
 
 
 def interrupt_first_worker(experiment, monkeypatch):

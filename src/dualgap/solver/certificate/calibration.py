@@ -45,11 +45,10 @@ def bound_calibrated_primal(
     |change| must be below 0.5. The logistic loss has
     loss''(margin + change) <= loss''(margin) * exp(|change|).
     """
-    mean_slope = (
-        row_sums[GRADIENT_SUM] + change * math.exp(abs(change)) * row_sums[CURVATURE_SUM] / 2
-    )
+    remainder = math.expm1(abs(change)) - abs(change)
+    loss_change = change * row_sums[GRADIENT_SUM] + remainder * row_sums[CURVATURE_SUM]
     # Both derivatives are less sensitive to a margin than the loss, and their terms are below 1.
     loss_error = bounds.primal - (row_sums[LOSS_SUM] + columns.penalty) / problem.weight_sum
     error = 2 * (loss_error + problem.bound_summation_error(columns.column_count))
-    increase = change * mean_slope / problem.weight_sum + abs(change) * error
+    increase = loss_change / problem.weight_sum + abs(change) * error
     return math.nextafter(bounds.primal + increase, math.inf)
