@@ -19,6 +19,8 @@ from dualgap.solver.steps import Decision, SolverState, estimate_next_residuals,
 
 # The gap with a pass's duals is about the estimate for its model, and rarely this much smaller.
 _MAX_ESTIMATE_RATIO = 1.3
+# A warm start's second model has about half of the first one's gap with the same duals.
+_MAX_FIRST_GAP_RATIO = 1.5
 
 
 class Certificate(NamedTuple):
@@ -82,11 +84,23 @@ def bound_next_dual(problem: Problem, state: SolverState, probe_sums: Sequence[f
 
 
 def is_next_dual_promising(problem: Problem, state: SolverState) -> bool:
-    """Tell whether the duals of state are likely to certify the base of the pass that gave it.
-
-    A warm start's first pass measures F for the duals of the previous job, which predicts nothing.
-    """
+    """Tell whether the duals of state are likely to certify the base of the pass that gave it."""
     row, feature, dense = estimate_next_residuals(problem, state)
-    if problem.is_warm and state.controller.safeguard.step_count == 1:
-        row = 0.0
+    row = 0.0 if _follows_first_warm_pass(problem, state) else row
     return row + feature + dense <= _MAX_ESTIMATE_RATIO * problem.target_gap
+
+
+def is_evaluation_promising(problem: Problem, state: SolverState, base_gap: float) -> bool:
+    """Tell whether the own duals of state are likely to certify it, so that it needs no pass.
+
+    base_gap is that of the previous model with these duals, or infinite if it is unknown.
+    """
+    is_near = base_gap <= _MAX_FIRST_GAP_RATIO * problem.target_gap
+    if is_near and _follows_first_warm_pass(problem, state):
+        return True
+    return sum(estimate_next_residuals(problem, state)) <= problem.target_gap
+
+
+def _follows_first_warm_pass(problem: Problem, state: SolverState) -> bool:
+    """That pass measures F for the duals of the previous job, which predicts nothing."""
+    return problem.is_warm and state.controller.safeguard.step_count == 1

@@ -28,7 +28,13 @@ TARGET_GAP = 1.3e-3
 
 class RefreshExperiment(Experiment):
     def run_refresh(self, rule):
-        """Apply a rule of MessageBus from the commit of the statistics on. Return the version."""
+        """Return the version, which the first pass must have certified."""
+        version = self.run_jobs(rule, TARGET_GAP)
+        assert version.next_manifest == version.dual_manifest == self.job.head
+        return version
+
+    def run_jobs(self, rule, target_gap):
+        """Apply a rule of MessageBus from the commit of the refresh's statistics on."""
 
         def apply_rule(*message):
             job = self.states[-1].find_job("refresh")
@@ -46,7 +52,7 @@ class RefreshExperiment(Experiment):
             await run_job("cold", TARGET_GAP / 30)
             await self.simulation._workload._import_partitions("window", ("p2",))
             self.cluster.bus.rules.append(apply_rule)
-            await run_job("refresh", TARGET_GAP)
+            await run_job("refresh", target_gap)
             for machine in self.cluster.machines.values():
                 machine.loop.slowdown_factor = 1
                 if machine.loop.is_stopped:
@@ -58,7 +64,6 @@ class RefreshExperiment(Experiment):
         self.job = self.states[-1].find_job("refresh")
         version = self.states[-1].find_version("model", "certified")
         assert version.round == self.job.round_count == 2
-        assert version.next_manifest == version.dual_manifest == self.job.head
         return version
 
     def list_calls(self, request_type):
@@ -83,6 +88,14 @@ def test_refresh_needs_no_evaluation_and_publishes_one_version(experiment):
     assert {item.phase for item in experiment.list_calls(RunAttempt)} == {"statistics", "pass"}
     assert version.version == experiment.job.first_version
     assert version.included_workers == WORKER_COUNT
+
+
+def test_evaluation_follows_a_pass_that_misses_the_target_narrowly(monkeypatch):
+    target_gap = RefreshExperiment(monkeypatch).run_refresh(lambda *_: 0).gap / 1.2
+    experiment = RefreshExperiment(monkeypatch)
+    assert experiment.run_jobs(lambda *_: 0, target_gap).next_manifest is None
+    assert experiment.count_passes() == 1
+    assert experiment.list_calls(RunAttempt)[-1].phase == "evaluation"
 
 
 def test_refresh_does_not_wait_for_a_stalled_worker(experiment):

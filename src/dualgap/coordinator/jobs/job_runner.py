@@ -23,7 +23,12 @@ from dualgap.runtime.concurrency import Result, run_blocking
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.certificate.bounds import Bounds
-from dualgap.solver.completion import Certificate, calibrate_intercept, is_next_dual_promising
+from dualgap.solver.completion import (
+    Certificate,
+    calibrate_intercept,
+    is_evaluation_promising,
+    is_next_dual_promising,
+)
 from dualgap.solver.controller.safeguard import StalledJobError
 from dualgap.solver.method.frequent_columns import select_shard_features
 from dualgap.solver.parameters import StepKind, StepParameters
@@ -33,7 +38,6 @@ from dualgap.solver.steps import (
     complete_step,
     compute_absent_fraction,
     decide_step,
-    estimate_next_residuals,
     plan_step,
 )
 from dualgap.storage.digests import Digest
@@ -113,6 +117,8 @@ class JobRunner:
         )
         self._byte_count_offset = job.sent_byte_count - term.job_slots.count_sent_bytes(slot)
         self._commit_seconds = 0.0
+        # The gap of the model before the head with the head's duals, if its pass has bounded them.
+        self._base_gap = math.inf
         # When the round becomes overdue. No measurement shortens the timeouts of the first one.
         self.overdue_time = term.membership.time + MIN_OVERDUE_SECONDS
         term.get_elapsed_seconds(job)  # Starts this term's clock for the job.
@@ -215,7 +221,7 @@ class JobRunner:
         self, attempt: Attempt, parameters: StepParameters, write_sequence: int, timer: PhaseTimer
     ) -> None:
         """The commit also ends the job if the attempt's duals certify its base."""
-        evaluation, certificate = self._evaluation, None
+        evaluation = self._evaluation
         try:
             manifest = await self._aggregate_updates(attempt, write_sequence, timer)
         except StalledJobError as error:
@@ -230,11 +236,13 @@ class JobRunner:
         bounds = evaluation.compute_bounds()
         if certificate := self._find_certificate():
             return await self._certify_head(certificate, write_sequence)
+        gap = math.inf
         if parameters.probes and bounds:
             next_dual = evaluation.bound_next_dual(manifest.solver, attempt.included.values())
-            certificate = self._find_certificate(next_dual)
+            certificate, gap = self._find_certificate(next_dual), bounds.primal - next_dual
         bounds = None if self._is_head_accurate() else bounds
         await self._commit_round(attempt, manifest, bounds, write_sequence, timer, certificate)
+        self._base_gap = gap
         self._timing.record_round(sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"])
 
     async def _end_stalled_job(self, reason: str, write_sequence: int) -> None:
@@ -246,7 +254,7 @@ class JobRunner:
     def _expects_certificate(self, base: Manifest) -> bool:
         if base.step is not None and base.step.kind == StepKind.CALIBRATE:
             return True
-        return sum(estimate_next_residuals(self._problem, base.solver)) <= self._problem.target_gap
+        return is_evaluation_promising(self._problem, base.solver, self._base_gap)
 
     async def _run_phase(
         self,
