@@ -25,7 +25,7 @@ _EMPTY_SEQUENCE = _COUNT.pack(0) + compress_bytes(np.zeros(1, np.uint8))
 def encode_integers(values: Integers) -> bytes:
     if not len(values):
         return _EMPTY_SEQUENCE
-    output = np.empty(1 + _MAX_VARINT_SIZE * len(values), np.uint8)
+    output = np.empty(2 + _MAX_VARINT_SIZE * len(values), np.uint8)
     size = _write_integers(output, np.require(values, np.int64, ["C", "W"]))
     return _COUNT.pack(len(values)) + compress_bytes(output[:size])
 
@@ -76,8 +76,13 @@ def accumulate_values(values: Indices) -> Indices:
 
 @compile_kernel(forceinline=True)
 def _write_varint(output: Bytes, cursor: int, value: int) -> int:
-    """Write value at cursor and return the next cursor."""
+    """Write value at cursor and return the next cursor. This may overwrite the byte there."""
     remainder = np.uint64((value << 1) ^ (value >> 63))
+    if remainder < np.uint64(2**14):  # A branch between one and two bytes is unpredictable.
+        is_long = np.uint64(remainder >= np.uint64(128))
+        output[np.uint64(cursor)] = remainder | is_long << np.uint64(7)
+        output[np.uint64(cursor + 1)] = remainder >> np.uint64(7)
+        return cursor + 1 + int(is_long)
     while remainder >= np.uint64(128):
         output[np.uint64(cursor)] = remainder | np.uint64(128)
         remainder >>= np.uint64(7)
@@ -89,6 +94,11 @@ def _write_varint(output: Bytes, cursor: int, value: int) -> int:
 @compile_inline_kernel
 def _read_varint(content: Bytes, cursor: int) -> tuple[np.int64, int]:
     """Return the value and the next cursor, which exceeds len(content) if content is truncated."""
+    if cursor + 1 < len(content):
+        low, high = np.int64(content[np.uint64(cursor)]), np.int64(content[np.uint64(cursor + 1)])
+        if low & high < 128:
+            code = low & 127 | high << 7 & -(low >> 7)
+            return code >> 1 ^ -(code & 1), cursor + 1 + int(low >> 7)
     total, shift = np.uint64(0), 0
     while cursor < len(content):
         byte = content[np.uint64(cursor)]

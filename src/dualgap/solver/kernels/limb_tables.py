@@ -1,14 +1,14 @@
 """Sparse tables of the limbs of fixed_point.py, and their encoding."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 
-from dualgap.runtime.intrinsics import count_trailing_zeros, prefetch_element
+from dualgap.runtime.intrinsics import create_pointer, prefetch_element
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Buffer, Indices, Integers
+from dualgap.solver.kernels.arrays import Buffer, Bytes, Indices, Integers
 from dualgap.solver.kernels.codecs import (
     decode_indices,
     decode_integers,
@@ -82,72 +82,93 @@ class TableSum:
 
     def get_table(self) -> LimbTable:
         """Omit the rows whose sum is zero."""
-        tables = self._tables
-        if len(tables) > 1 or not self._is_merged:
-            indices = np.concatenate([table.indices for table in tables])
-            limbs = np.empty((len(tables[0].limbs), len(indices)), np.int64)
-            for row, limb in enumerate(limbs):
-                np.concatenate([table.limbs[row] for table in tables], out=limb)
-            offsets = np.cumsum([0, *(len(table.indices) for table in tables)])
-            size = min(len(indices), int(indices.max()) + 1)
-            merged, sums = np.empty(size, np.uint32), np.empty((len(limbs), size), np.int64)
-            count = _merge_rows(indices, limbs, offsets, merged, sums)
-            # Separate arrays, so that no limb keeps the memory of the others.
-            table = LimbTable(merged[:count].copy(), [limb[:count].copy() for limb in sums])
-            self._tables, self._new_row_count, self._is_merged = [table], 0, True
+        if len(self._tables) > 1 or not self._is_merged:
+            self._tables, self._new_row_count = [_merge_tables(self._tables)], 0
+            self._is_merged = True
         return self._tables[0]
 
 
+def _merge_tables(tables: Sequence[LimbTable]) -> LimbTable:
+    lengths = np.array([len(table.indices) for table in tables])
+    size = min(lengths.sum(), max(int(table.indices.max(initial=0)) for table in tables) + 1)
+    merged = LimbTable(
+        np.empty(size, np.uint32), [np.empty(size, np.int64) for _ in tables[0].limbs]
+    )
+    arrays: list[list[Any]] = [
+        [
+            np.ascontiguousarray(indices, np.uint32),
+            *(np.ascontiguousarray(limb, np.int64) for limb in limbs),
+        ]
+        for indices, limbs in (*tables, merged)
+    ]
+    addresses = np.array([[array.ctypes.data for array in row] for row in arrays], np.int64)
+    count = _merge_rows(addresses[:-1], lengths, addresses[-1])
+    for array in arrays[-1]:
+        array.resize(count, refcheck=False)
+    return merged
+
+
 @compile_kernel()
-def _merge_rows(
-    indices: Indices, limbs: Integers, offsets: Integers, merged: Indices, sums: Integers
-) -> int:
-    """Sum the tables between offsets, one window of indices at a time. Return the row count."""
-    cursors, count = offsets[:-1].copy(), np.uint64(0)
-    window = np.zeros((len(limbs), _WINDOW_SIZE), np.int64)
-    bitmap, rows = np.zeros(_WINDOW_SIZE // 64, np.int64), np.empty(_WINDOW_SIZE, np.uint32)
-    mask, is_nonzero = np.uint32(_WINDOW_SIZE - 1), np.empty(_WINDOW_SIZE, np.bool_)
+def _merge_rows(sources: Integers, lengths: Integers, target: Integers) -> int:
+    """Sum tables, one window of indices at a time, and return the row count of target.
+
+    Each table is given by the addresses of its indices and of its limbs.
+    """
+    cursors, count, limb_count = np.zeros_like(lengths), 0, len(target) - 1
+    window, rows = np.zeros((limb_count, _WINDOW_SIZE), np.int64), np.empty(_WINDOW_SIZE, np.uint32)
+    is_used, mask = np.zeros(_WINDOW_SIZE, np.uint8), np.uint32(_WINDOW_SIZE - 1)
     while True:
         start = 2**32
         for table in range(len(cursors)):
-            if cursors[table] < offsets[table + 1]:
-                start = min(start, indices[cursors[table]] & -_WINDOW_SIZE)
+            if cursors[table] < lengths[table]:
+                index = create_pointer(sources[table, 0], np.uint32)[cursors[table]]
+                start = min(start, index & -_WINDOW_SIZE)
         if start == 2**32:
-            return int(count)
+            return count
         for table in range(len(cursors)):
-            first = stop = np.uint64(cursors[table])
-            end = np.uint64(offsets[table + 1])
-            while stop < end and indices[stop] < start + _WINDOW_SIZE:
+            indices, length = create_pointer(sources[table, 0], np.uint32), lengths[table]
+            first = stop = cursors[table]
+            while stop < length and indices[stop] < start + _WINDOW_SIZE:
                 if indices[stop] < start:
                     raise ValueError("a table's indices do not ascend")
-                offset = indices[stop] & mask
-                bitmap[offset >> np.uint32(6)] |= 1 << (offset & 63)
-                stop += np.uint64(1)
+                is_used[indices[stop] & mask], stop = 1, stop + 1
             cursors[table] = stop
-            for limb in range(len(limbs)):
+            for limb in range(limb_count if first < stop else 0):
+                values, sums = create_pointer(sources[table, 1 + limb], np.int64), window[limb]
                 for row in range(first, stop):
-                    window[limb, indices[row] & mask] += limbs[limb, row]
-        row_count = 0
-        for word in range(len(bitmap)):
-            bits, bitmap[word] = bitmap[word], 0
-            while bits:
-                rows[np.uint64(row_count)] = 64 * word + count_trailing_zeros(bits)
-                bits, row_count = bits & bits - 1, row_count + 1
+                    sums[indices[row] & mask] += values[row]
+        row_count = _list_nonzero_rows(window, is_used, rows)
+        merged = create_pointer(target[0], np.uint32)
         for row in range(row_count):
-            is_nonzero[row] = False
-        for limb in range(len(limbs)):
-            for row in range(row_count):
-                is_nonzero[row] |= window[limb, rows[row]] != 0
-        kept_count = np.uint64(0)
-        for row in range(row_count):
-            rows[kept_count] = rows[row]
-            kept_count += np.uint64(is_nonzero[row])
-        for row in range(kept_count):
             merged[count + row] = start + rows[row]
-        for limb in range(len(limbs)):
-            for row in range(kept_count):
-                sums[limb, count + row], window[limb, rows[row]] = window[limb, rows[row]], 0
-        count += kept_count
+        for limb in range(limb_count):
+            values, sums = create_pointer(target[1 + limb], np.int64), window[limb]
+            for row in range(row_count):
+                values[count + row], sums[rows[row]] = sums[rows[row]], 0
+        count += row_count
+
+
+@compile_kernel()
+def _list_nonzero_rows(window: Integers, is_used: Bytes, rows: Indices) -> int:
+    """Fill rows with the used offsets at which any limb is not 0, and clear is_used."""
+    count, groups = np.uint64(0), is_used.view(np.uint64).reshape(-1, 8)
+    for group in range(len(groups)):
+        union = np.uint64(0)
+        for word in range(8):
+            union |= groups[group, word]
+        if union:
+            first = np.uint64(64 * group)
+            for offset in range(64):
+                is_used[first + np.uint64(offset)] = 0
+            for limb in range(len(window)):
+                sums = window[limb]
+                for offset in range(64):
+                    is_used[first + np.uint64(offset)] |= sums[first + np.uint64(offset)] != 0
+            for offset in range(64):
+                rows[count] = row = first + np.uint64(offset)
+                count += np.uint64(is_used[row])
+                is_used[row] = 0
+    return int(count)
 
 
 @compile_kernel()
