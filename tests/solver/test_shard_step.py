@@ -34,10 +34,10 @@ def test_pending_slopes_reach_their_columns_in_every_chunk(columns):
     assert (totals[0], totals[3]) == (COUNT, abs(expected).sum())
 
 
-@pytest.mark.parametrize("rounds_anchor", [False, True])
-def test_shift_reaches_its_columns_in_every_chunk(columns, rounds_anchor):
+@pytest.mark.parametrize("anchor_resolution", [0.0, 0.25])
+def test_shift_reaches_its_columns_in_every_chunk(columns, anchor_resolution):
     shift, solution = ColumnValues(RANKS, np.array([-1.0, -2, -3, -4])), columns.aggregate / 3
-    arguments = (PROXIMAL, PROXIMAL), AnchorRule(), shift, True, rounds_anchor
+    arguments = (PROXIMAL, PROXIMAL), AnchorRule(), shift, True, anchor_resolution
     _, _, weights, anchor = step_shard(columns, solution, *arguments)
     solution[RANKS] = shift.values
     assert abs(weights - solution).max() <= 2.0**-12

@@ -264,7 +264,8 @@ class ShardStep(msgspec.Struct, frozen=True):
     With start_hessian_fraction, the step that completes the statistics also takes a diagonal Newton
     step in the sparse columns, with rho_j = start_hessian_fraction * H_j. Its result is the anchor.
 
-    rounds_anchor is false only in the steps of releases before 0.4.0, whose anchors have no grid.
+    anchor_resolution is that of compute_anchor_spacings. It is 0 only in the steps of releases
+    before 0.4.0, whose anchors have no grid.
     """
 
     kind: StepKind
@@ -277,7 +278,7 @@ class ShardStep(msgspec.Struct, frozen=True):
     pending: PendingSlopes | None = None
     shift: WeightShift | None = None
     start_hessian_fraction: float = 0.0
-    rounds_anchor: bool = False
+    anchor_resolution: float = 0.0
 
 
 class ColumnSummary(NamedTuple):

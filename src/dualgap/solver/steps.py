@@ -26,6 +26,7 @@ from dualgap.solver.certificate.row_sums import (
     SUM_COUNT,
     WEIGHT_SUM,
 )
+from dualgap.solver.controller.precision import choose_anchor_resolution
 from dualgap.solver.controller.rules import (
     Controller,
     count_passes,
@@ -254,13 +255,7 @@ def decide_step(
     reductions = [item.reduction for item in shard_sums]
     absent_fraction = compute_absent_fraction(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
-    step = ShardStep(
-        state.kind,
-        state.proximal,
-        absent_fraction=absent_fraction,
-        pending=pending,
-        rounds_anchor=True,
-    )
+    step = ShardStep(state.kind, state.proximal, absent_fraction=absent_fraction, pending=pending)
     if not np.isfinite(row_sums).all():
         raise NotCertifiedError(
             f"the objective is not finite (row sums={row_sums.tolist()}); "
@@ -307,6 +302,8 @@ def decide_step(
         state = replace(
             state, proximal=choice.proximal, passes=choice.passes, controller=choice.controller
         )
+    resolution = choose_anchor_resolution(state.controller.safeguard.step_fraction)
+    step = replace(step, anchor_resolution=resolution)
     dense = block.apply_step(dense, step)
     if parameters.dense.integer_repair is not None:
         # Otherwise choose_dense_repair would cancel one column's error, and restore the others'.

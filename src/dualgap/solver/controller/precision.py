@@ -12,6 +12,8 @@ from dualgap.solver.problem import Problem
 _STARTING_DUAL_BITS = 8
 # The squared quantum, the gap that it leaves, and the grid of the drifts, relative to the error.
 _QUANTUM_FRACTION, _ROUNDING_FRACTION, _DRIFT_RESOLUTION = 0.03, 0.005, 0.6
+# The grid of the anchor, relative to that of the drifts.
+_ANCHOR_RESOLUTION, _FALLBACK_ANCHOR_RESOLUTION = 2.0**-2, 2.0**-20
 # On the finest grid, a column can contribute 2,048 times a typical margin.
 _MIN_RESOLUTION = 2.0**-50
 # Below this fraction of the target gap, the error falls by a bounded factor per step, so that one
@@ -77,6 +79,11 @@ def choose_resolutions(problem: Problem, precision: Precision) -> tuple[float, f
     mean_square = 2 * problem.constant_loss + problem.curvature * problem.constant_margin**2
     resolution = max(resolution, _MIN_RESOLUTION * math.sqrt(mean_square * problem.weight_sum))
     return resolution, _DRIFT_RESOLUTION * _compute_tolerance(problem, precision, weight_per_column)
+
+
+def choose_anchor_resolution(step_fraction: float) -> float:
+    """A coarse grid would absorb the diminishing steps of the fallback."""
+    return _ANCHOR_RESOLUTION if step_fraction == 1 else _FALLBACK_ANCHOR_RESOLUTION
 
 
 def _get_mean_weight(problem: Problem) -> float:

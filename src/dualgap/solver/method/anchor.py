@@ -23,7 +23,7 @@ _RAMP_LENGTH = 10.0
 MEASURE_COUNT = len(ShardReduction._fields)
 # The second limit leaves room for rounding to any grid.
 _MAX_OFFSET, _MAX_GRID_OFFSET = 3e38, 1e38
-_DRIFT_SPACING_FRACTION, _MIN_WEIGHT_SPACING_FRACTION = 2.0**-2, 2.0**-12
+_MIN_WEIGHT_SPACING_FRACTION = 2.0**-10
 PackedAnchor = NDArray[np.uint16]
 
 
@@ -32,15 +32,16 @@ def create_anchor(weights: Floats) -> Floats:
 
 
 @compile_kernel()
-def compute_anchor_spacings(proximal: ProximalParameters, scales: Singles) -> Floats:
-    """Return the grid of an anchor's offsets, which is finer than that of the drifts."""
+def compute_anchor_spacings(
+    proximal: ProximalParameters, scales: Singles, resolution: float
+) -> Floats:
+    """Return the grid of an anchor's offsets. resolution is a power of two below 1."""
     spacings = np.empty(scales.shape[1])
     square_sums, mean_squares = scales[0], scales[1]
     for index in range(len(spacings)):
         column = compute_column(proximal, square_sums[index], mean_squares[index])
-        spacings[index] = max(
-            _DRIFT_SPACING_FRACTION * column.drift_spacing,
-            _MIN_WEIGHT_SPACING_FRACTION * column.weight_spacing,
+        spacings[index] = resolution * max(
+            column.drift_spacing, _MIN_WEIGHT_SPACING_FRACTION * column.weight_spacing
         )
     return spacings
 

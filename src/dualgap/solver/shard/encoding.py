@@ -27,6 +27,7 @@ from dualgap.solver.method.anchor import (
     ANCHOR_ROW_COUNT,
     CENTER,
     SOLUTION,
+    PackedAnchor,
     compute_anchor_spacings,
     convert_anchor_row,
     restore_anchor_row,
@@ -62,6 +63,7 @@ class _StoredModel(msgspec.Struct, frozen=True):
     drifts: memoryview
     dual_shift: int
     limbs: list[memoryview]
+    anchor_resolution: float
     anchor: list[memoryview]
 
 
@@ -87,8 +89,10 @@ def encode_columns_part(sums: ColumnSums, columns: ShardColumns) -> bytes:
     return msgspec.msgpack.encode(_StoredColumns(limit, digest, memoryview(tables)))
 
 
-def encode_shard_state(state: ShardState, columns_part: Buffer) -> ShardState:
-    """Return state with its parts. Its anchor must be on its grid."""
+def encode_shard_state(
+    state: ShardState, columns_part: Buffer, anchor_resolution: float
+) -> ShardState:
+    """Return state with its parts. Its anchor must be on the grid of anchor_resolution."""
     assert state.summary is not None
     sums, proximal = state.sums, state.model.proximal
     features = sums.problem.layout.find_features(state.index, state.columns.positions)
@@ -105,7 +109,8 @@ def encode_shard_state(state: ShardState, columns_part: Buffer) -> ShardState:
         memoryview(encode_integers(state.model.drift_indices)),
         shift,
         [memoryview(encode_integers(limb)) for limb in limbs],
-        [memoryview(row) for row in _encode_anchor(state)],
+        anchor_resolution,
+        [memoryview(row) for row in _encode_anchor(state, anchor_resolution)],
     )
     return replace(state, parts=(msgspec.msgpack.encode(stored), columns_part, weights_part))
 
@@ -147,10 +152,10 @@ def _compute_scales_digest(columns: ShardColumns) -> Digest:
     return compute_digest(columns.scales.ravel().data)
 
 
-def _encode_anchor(state: ShardState) -> list[bytes]:
+def _encode_anchor(state: ShardState, resolution: float) -> list[bytes]:
     if not any(has_values := [bool(row.max(initial=0)) for row in state.anchor]):
         return [b""] * ANCHOR_ROW_COUNT
-    spacings = compute_anchor_spacings(state.model.proximal, state.columns.scales)
+    spacings = compute_anchor_spacings(state.model.proximal, state.columns.scales, resolution)
     rows = {
         row: convert_anchor_row(state.anchor, row, spacings)
         for row in range(ANCHOR_ROW_COUNT)
@@ -160,11 +165,13 @@ def _encode_anchor(state: ShardState) -> list[bytes]:
     return [encode_integers(rows[row]) if row in rows else b"" for row in range(ANCHOR_ROW_COUNT)]
 
 
-def _decode_anchor(stored: _StoredModel, columns: ShardColumns) -> np.ndarray:
+def _decode_anchor(stored: _StoredModel, columns: ShardColumns) -> PackedAnchor:
     anchor = np.zeros((ANCHOR_ROW_COUNT, len(columns.positions)), np.uint16)
     if rows := {row: decode_integers(item) for row, item in enumerate(stored.anchor) if len(item)}:
         rows[CENTER] += rows[SOLUTION]
-        spacings = compute_anchor_spacings(stored.proximal, columns.scales)
+        spacings = compute_anchor_spacings(
+            stored.proximal, columns.scales, stored.anchor_resolution
+        )
         for row, indices in rows.items():
             restore_anchor_row(anchor, row, spacings, indices)
     return anchor

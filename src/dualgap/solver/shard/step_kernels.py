@@ -75,7 +75,7 @@ def step_shard(
     rule: AnchorRule,
     shift: ColumnValues,
     moves_anchor: bool,
-    rounds_anchor: bool,
+    anchor_resolution: float,
 ) -> tuple[Integers, Integers, Floats, PackedAnchor]:
     """Return the grid indices of the weights and of the drifts, the weights and the anchor.
 
@@ -96,8 +96,8 @@ def step_shard(
         indices, rounded = quantize_weights(next_proximal, scales, values)
         previous, current = columns.base_aggregate[part], columns.aggregate[part]
         drifts = quantize_drifts(next_proximal, scales, rounded, anchor[CENTER], current, previous)
-        spacings = compute_anchor_spacings(next_proximal, scales) if rounds_anchor else rounded[:0]
-        pack_anchor(anchor, rounded, spacings, packed, start)
+        spacings = compute_anchor_spacings(next_proximal, scales, anchor_resolution)
+        pack_anchor(anchor, rounded, spacings if anchor_resolution else spacings[:0], packed, start)
         _copy_values(indices, weight_indices[part])
         _copy_values(drifts, drift_indices[part])
         _copy_values(rounded, weights[part])

@@ -90,7 +90,7 @@ class ShardTransition:
             step.rule,
             ColumnValues(ranks, np.frombuffer(shift.sparse)[is_own]),
             step.kind == StepKind.SOLVE,
-            step.rounds_anchor,
+            step.anchor_resolution,
         )
         model = ShardModel(step.proximal, weight_indices, drift_indices)
         summary = summarize_columns(sums, step.repair, weights)
@@ -98,8 +98,10 @@ class ShardTransition:
         terms = create_slope_terms(frequent_features, columns, model, ranks)
         state = ShardState(base.index, sums, columns, model, weights, anchor, summary, (), terms)
         if base.summary is not None and has_this_format(base.parts):
-            return encode_shard_state(state, base.parts[COLUMNS_PART])
-        return encode_shard_state(state, encode_columns_part(sums, columns))
+            columns_part = base.parts[COLUMNS_PART]
+        else:
+            columns_part = encode_columns_part(sums, columns)
+        return encode_shard_state(state, columns_part, step.anchor_resolution)
 
     @cache_property
     def _inputs(self) -> StepColumns:
