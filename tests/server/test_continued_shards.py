@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from dualgap.coordinator.jobs.job_runner import JobRunner
+from dualgap.coordinator.jobs.shard_pool import ShardPool
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.server import shard_host
@@ -12,8 +13,10 @@ from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
 
+@pytest.mark.parametrize("omits_server", [False, True])
 @pytest.mark.parametrize("ends_with_evaluation", [False, True])
-def test_warm_start_reads_no_stored_shard(monkeypatch, ends_with_evaluation):
+def test_warm_start_reads_no_stored_shard(monkeypatch, ends_with_evaluation, omits_server):
+    """With omits_server, the first server becomes available only for the warm start."""
     simulation = Simulation(Scenario(0, activities=(), read_seconds=50.0))
     states = simulation.history.states
 
@@ -27,6 +30,13 @@ def test_warm_start_reads_no_stored_shard(monkeypatch, ends_with_evaluation):
         await run_job("cold", False)
         await run_job("warm", True)
 
+    def select_servers(pool, select_all=ShardPool._select_servers):
+        servers = dict(select_all(pool))
+        if omits_server and not pool._problem.is_warm:
+            del servers[min(servers)]
+        return servers
+
+    monkeypatch.setattr(ShardPool, "_select_servers", select_servers)
     monkeypatch.setattr(JobRunner, "_expects_certificate", lambda *_: ends_with_evaluation)
     for name in "read_shard", "continue_shard_state":
         monkeypatch.setattr(shard_host, name, mock.Mock(wraps=getattr(shard_host, name)))

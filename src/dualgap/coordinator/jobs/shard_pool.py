@@ -70,11 +70,17 @@ def place_shards(
 
 
 class ShardPool:
-    """A shard that moves during an attempt gets the updates and the leader's calls again."""
+    """A shard that moves during an attempt gets the updates and the leader's calls again.
 
-    def __init__(self, term: Term, slot: JobSlot, timing: Timing, problem: Problem) -> None:
+    A warm start begins on the servers of the last job of model, which have its states and the
+    workers' feature sets in memory.
+    """
+
+    def __init__(
+        self, term: Term, slot: JobSlot, timing: Timing, problem: Problem, model: str
+    ) -> None:
         self._term, self._timing, self._shard_count = term, timing, problem.shard_count
-        self._slot, self._problem = slot, problem
+        self._slot, self._problem, self._model = slot, problem, model
         # Since when the live servers have lacked the memory for the shards.
         self._shortage_time = math.inf
         self._servers: list[NodeIdentity] = []
@@ -227,11 +233,15 @@ class ShardPool:
             if sum(capacities.values()) >= self._shard_count:
                 break
         previous = self._servers
-        current: list[str | None] = [server.node_id for server in previous]
+        current: Sequence[str | None] = [server.node_id for server in previous]
+        if not previous and self._problem.is_warm:
+            current = self._term.shard_placements.get(self._model, ())
         # The shards of a large job keep their servers from job to job, whatever else is running.
         order = used_bytes if self._shard_count < len(available) else None
-        current = current or [None] * self._shard_count
+        if len(current) != self._shard_count:
+            current = [None] * self._shard_count
         server_ids = place_shards(current, available, capacities, order)
+        self._term.shard_placements[self._model] = server_ids
         size = estimate_shard_bytes(self._problem)
         self._slot.server_bytes = {key: size * count for key, count in Counter(server_ids).items()}
         self._servers = [available[server_id] for server_id in server_ids]

@@ -143,6 +143,8 @@ class Term:
         self.read_interval_summaries = block_tables.read_interval_summaries
         self.membership = Membership()
         self.worker_history = WorkerHistory()
+        # By model, the server id of each shard of its last job.
+        self.shard_placements: dict[str, list[str]] = {}
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
         self.job_feedback: dict[str, JobFeedback] = {}
