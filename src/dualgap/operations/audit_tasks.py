@@ -37,6 +37,7 @@ from dualgap.operations.worker_operations import AuditSplit, SumLosses
 from dualgap.protocol.records import Dataset
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
 from dualgap.runtime.retries import retry_unavailable
+from dualgap.runtime.tasks import TaskCache
 from dualgap.solver.certificate.audit import (
     RowAudit,
     RowAuditor,
@@ -49,7 +50,7 @@ from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.stored_blocks import verify_afterwards
-from dualgap.training.manifest import Block, Manifest, create_weight_index, select_block
+from dualgap.training.manifest import Block, Manifest, Plan, create_weight_index, select_block
 
 # Each batch of blocks moves the sums of all features, so it is about as large as those.
 MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN = 2**26, 64
@@ -73,6 +74,8 @@ class AuditTasks:
         self._blobs, self._rows, self._thread_count = blobs, rows, thread_count
         self._models = models
         self._shard_slots = asyncio.Semaphore(max(MIN_CONCURRENT_SHARD_COUNT, thread_count))
+        # Every shard needs both records, which are large and have only three replicas.
+        self._manifests = TaskCache[Digest, tuple[Manifest, Plan]](1)
 
     async def sum_losses(self, request: SumLosses) -> float:
         blobs = self._blobs
@@ -93,7 +96,7 @@ class AuditTasks:
 
     async def audit_split(self, request: AuditSplit) -> tuple[RowAudit, list[bytes]]:
         """Also return an update for each shard."""
-        manifest, plan = await read_manifest(self._blobs, request.manifest)
+        manifest, plan = await self._read_manifest(request.manifest)
         owners = list_owners(manifest)[request.split_index :: request.split_count]
         groups = [group for group in manifest.groups if group.worker_id in owners]
         block_ids = {block_id for group in groups for block_id in group.block_ids}
@@ -131,10 +134,13 @@ class AuditTasks:
         async with self._shard_slots:
             return await self._audit_shard(digest, index, updates)
 
+    async def _read_manifest(self, digest: Digest) -> tuple[Manifest, Plan]:
+        return await self._manifests.get_result(digest, partial(read_manifest, self._blobs, digest))
+
     async def _audit_shard(
         self, digest: Digest, index: int, updates: Iterable[Callable[[], Awaitable[Buffer]]]
     ) -> ShardAudit:
-        manifest, plan = await read_manifest(self._blobs, digest)
+        manifest, plan = await self._read_manifest(digest)
         assert manifest.base_solver is not None and manifest.step is not None
         read_state = partial(read_shard, self._blobs, plan.problem, index)
         shard = await read_state(manifest.shards[index])
