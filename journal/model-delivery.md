@@ -46,4 +46,21 @@ a refresh. For a first load, zstd alone exceeds it: two planes of the stored val
   held the builder's lock, two cores were therefore no faster than one. Keeping the previous buffer for the next refresh would avoid it, but would double a reader's idle memory.
 - Wrong guess: that the kernels were not vectorized. Explicit 32-bit types, skipping empty planes and a packing loop without a branch for each bit each gained under 10%.
 - A zstd hash table of 2^6 entries instead of 2^10 makes the steps 4.5% smaller at the same speed. It was not worth a second compressor.
+- Listing every weight made the dense array of 2^24 features take 13 ns each instead of 6. Expanding whole words takes 7.
 - Writing `.sparse` now gathers the stripes in order, twice because of the checksum, and takes 11 ns per weight with the disk.
+
+## On a cluster
+
+Three servers, etcd and the reader on 8 cores over loopback, 2^28 features, one run: a first load took 2.5 s for 262 MB. A refresh took 2.6 s for 96 MB while the servers computed
+the changes, and 1.8 s for a second reader. **One reader's 4 s for 2^30 are not shown:** it needs 6 to 12 core-seconds and 415 MB, after up to 1 s until its poll. 100 readers were not run.
+
+`dualgap serve` on two cores, with requests of one row and a model of 2^27 features, two refreshes each:
+
+| | Median, ms | 99th percentile |
+|---|---|---|
+| Idle | 1.2-1.4 | 2.3-4.2 |
+| During a refresh on two threads | 1.6 | 12.6-13.4 |
+| The same with a switch interval of 0.5 ms | 1.2-1.4 | 14.2-14.6 |
+| That, on one thread | 1.7-1.8 | 6.8-7.4 |
+
+I expected the GIL, but requests wait for a core. A refresh therefore leaves one free if there are more than two.

@@ -26,6 +26,7 @@ from dualgap.model.weight_parts import (
     align_batches,
     decode_part,
     encode_part,
+    scatter_part,
 )
 from dualgap.runtime.caching import cache_property
 from dualgap.runtime.kernels import compile_lazy_kernel
@@ -155,10 +156,10 @@ class SparseWeights:
         return map(decode_part, map(self.get_part, self.split_stripes()))
 
     def create_dense_array(self, length: int) -> Floats:
-        dense = np.zeros(length)
-        for features, values in self.iterate_batches():
-            dense[features] = values
-        return dense
+        dense = np.zeros((math.ceil(length / 32), 32))
+        for stripes in self.split_stripes():
+            scatter_part(self.get_part(stripes), dense)
+        return dense.ravel()[:length]
 
     def compute_norms(self) -> tuple[float, float]:
         """Return the sums of the absolute values and of the squares, whatever the parts are."""

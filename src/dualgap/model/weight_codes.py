@@ -18,6 +18,7 @@ EXPONENT_OFFSET = (1023 - EXPONENT_BIAS) << MANTISSA_BITS
 OMITTED_BITS = 52 - MANTISSA_BITS
 _MAGNITUDES = ((np.arange(2**15) + EXPONENT_OFFSET) << OMITTED_BITS).view(np.float64)
 CODE_VALUES: Floats = np.concatenate([_MAGNITUDES, -_MAGNITUDES])
+CODE_VALUES[UNUSED_CODE] = 0.0
 
 
 def encode_values(values: Floats) -> tuple[Codes, Floats]:

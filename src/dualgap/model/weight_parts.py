@@ -11,7 +11,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dualgap.model.weight_codes import CODE_VALUES, ESCAPE_CODE, Codes, Floats, encode_values
+from dualgap.model.weight_codes import (
+    CODE_VALUES,
+    ESCAPE_CODE,
+    UNUSED_CODE,
+    Codes,
+    Floats,
+    encode_values,
+)
 
 Integers = NDArray[np.integer[Any]]
 Bitmaps = NDArray[np.uint32]
@@ -48,10 +55,22 @@ def encode_part(features: Integers, values: Floats) -> WeightPart:
 
 
 def decode_part(part: WeightPart) -> Batch:
-    values = CODE_VALUES.take(part.codes)
-    values[np.flatnonzero(part.codes >= ESCAPE_CODE)] = part.exceptions
     word_indices = list_bits(part.stripes.astype(np.int64), part.directory)
-    return list_bits(word_indices, part.words), values
+    return list_bits(word_indices, part.words), _decode_codes(part.codes, part.exceptions)
+
+
+def scatter_part(part: WeightPart, dense: Floats) -> None:
+    """Write the words of part to dense, which has a row of 32 weights for each word."""
+    codes = np.full(32 * len(part.words), UNUSED_CODE, np.uint16)
+    codes[np.unpackbits(part.words.view(np.uint8), bitorder="little").view(bool)] = part.codes
+    word_indices = list_bits(part.stripes.astype(np.int64), part.directory)
+    dense[word_indices] = _decode_codes(codes, part.exceptions).reshape(-1, 32)
+
+
+def _decode_codes(codes: Codes, exceptions: Floats) -> Floats:
+    values = CODE_VALUES.take(codes)
+    values[np.flatnonzero(codes >= ESCAPE_CODE)] = exceptions
+    return values
 
 
 def align_batches(batches: Iterable[Batch]) -> Iterator[Batch]:

@@ -25,7 +25,9 @@ async def download_model(
     removed, and raises the error of a version that does not exist.
     """
 
-    thread_count = min(count_cores(), MAX_THREAD_COUNT)
+    core_count = count_cores()
+    # A reader that has a model is serving. With two cores, a spare one would double the delay.
+    thread_count = min(core_count - (base is not None and core_count > 2), MAX_THREAD_COUNT)
 
     async def attempt_download() -> tuple[Version, Model]:
         version = await connection.send_read(GetVersion(model, selector))
