@@ -5,12 +5,12 @@ from collections import Counter
 import pytest
 
 from dualgap.server.model_service import ModelService
-from dualgap.server.shard_host import ShardHost
 from dualgap.solver.exchange.model_source import ModelSource
 from dualgap.training.messages import PullModel
 from dualgap.worker import shard_exchange
 from tests.coordinator.jobs.test_stragglers import Experiment
 from tests.simulation import test_extensions
+from tests.simulation.network import LOST
 from tests.simulation.violations import Violation
 
 
@@ -60,17 +60,24 @@ def test_large_model_is_not_prefetched_after_a_pass_that_may_end_the_job(monkeyp
     assert 0 < len(expected) < len(attempts)
 
 
-def test_servers_read_only_the_first_manifest_of_an_undisturbed_job(monkeypatch):
+@pytest.mark.parametrize(("delay", "manifest_count"), [(0.0, 0), (LOST, 1)], ids=["early", "lost"])
+def test_servers_read_a_manifest_only_if_they_lack_its_shards(monkeypatch, delay, manifest_count):
     experiment, bases = Experiment(monkeypatch), set()
-    read_reference = ModelService.read_reference
+    read_reference = ModelService._read_reference
 
     def record_read(service, name):
         bases.add(name.base)
         return read_reference(service, name)
 
-    monkeypatch.setattr(ModelService, "read_reference", record_read)
+    def delay_request(source, target, name):
+        if name == "OpenShards":
+            return delay
+        return 0.05 * (name == "RunAttempt")
+
+    monkeypatch.setattr(ModelService, "_read_reference", record_read)
+    experiment.cluster.bus.rules.append(delay_request)
     experiment.simulation.run_scenario(lambda: experiment.run_job("job"))
-    assert len(bases) == 1
+    assert len(bases) == manifest_count
 
 
 def test_use_of_a_model_other_than_the_base_is_caught(monkeypatch):
@@ -87,12 +94,13 @@ def test_use_of_a_model_other_than_the_base_is_caught(monkeypatch):
 def test_server_that_takes_another_state_for_the_base_sums_nothing(monkeypatch):
     """The job stalls, and commits no model that differs from its duals."""
 
-    async def find_first_model(host, name):
-        reference = await find_reference(host, name)
-        return reference if reference.is_initial else references.setdefault(host, reference)
+    async def find_first_model(service, name):
+        reference = await find_reference(service, name)
+        key = service, name.shard_index
+        return reference if reference.is_initial else references.setdefault(key, reference)
 
-    references, find_reference = {}, ShardHost._find_reference
-    monkeypatch.setattr(ShardHost, "_find_reference", find_first_model)
+    references, find_reference = {}, ModelService.find_reference
+    monkeypatch.setattr(ModelService, "find_reference", find_first_model)
     experiment = Experiment(monkeypatch)
     with pytest.raises(Violation, match="progress"):
         experiment.simulation.run_scenario(lambda: experiment.run_job("job"))

@@ -64,7 +64,7 @@ class JobShards:
             with TaskSet() as tasks:
                 plan_read = tasks.start_task(job.plans.get_result(shard.plan, read_plan))
                 if isinstance(shard, ShardName):
-                    shard = await self._models.read_reference(shard)
+                    shard = await self._models.find_reference(shard)
                 plan = await plan_read
             job.shard_bytes = estimate_shard_bytes(plan.problem)
             try:

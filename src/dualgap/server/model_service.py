@@ -6,6 +6,7 @@ from functools import partial
 import msgspec
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
+from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import run_blocking, run_blocking_if
 from dualgap.runtime.tasks import TaskCache
@@ -20,7 +21,7 @@ from dualgap.training.manifest import ShardParts
 from dualgap.training.memory import compute_set_capacity
 from dualgap.training.messages import ShardName, ShardReference
 
-_CACHED_MANIFEST_COUNT = 8
+_CACHED_MANIFEST_COUNT, _CACHED_REFERENCE_COUNT = 8, 4096
 
 
 class _ManifestShards(msgspec.Struct, frozen=True):
@@ -32,11 +33,19 @@ class ModelService:
     def __init__(self, context: NodeContext, blobs: BlobClient) -> None:
         self._blobs = blobs
         self._manifests = TaskCache[Digest, _ManifestShards](_CACHED_MANIFEST_COUNT)
+        self._references = TaskCache[tuple[AttemptId, int], ShardReference](_CACHED_REFERENCE_COUNT)
         self.sets = FeatureSetCache(compute_set_capacity(context.memory_byte_count, 0))
         # A step wakes the pulls of all workers. Storing its state must not queue behind them.
         self._threads = asyncio.Semaphore(context.thread_count + 1)
 
-    async def read_reference(self, name: ShardName) -> ShardReference:
+    def add_reference(self, parent_id: AttemptId, reference: ShardReference) -> None:
+        self._references.put_result((parent_id, reference.shard_index), reference)
+
+    async def find_reference(self, name: ShardName) -> ShardReference:
+        key = name.parent_id, name.shard_index
+        return await self._references.get_result(key, partial(self._read_reference, name))
+
+    async def _read_reference(self, name: ShardName) -> ShardReference:
         read = partial(self._blobs.get_record, name.base, _ManifestShards, RECORD_TIMEOUT)
         manifest, index = await self._manifests.get_result(name.base, read), name.shard_index
         return ShardReference.create(name.plan, index, manifest.shards[index], manifest.round)

@@ -23,9 +23,11 @@ from dualgap.storage.blob_service import BlobService
 from dualgap.storage.disk import Disk
 from dualgap.training.messages import (
     ApplyStep,
+    OpenShards,
     PullBase,
     PullModel,
     PushUpdate,
+    ShardReference,
     SumUpdates,
 )
 
@@ -67,6 +69,7 @@ class Server:
         }
         for request_type, handler in shard_handlers.items():
             context.router.add_handler(request_type, partial(self._handle_shard_request, handler))
+        context.router.add_handler(OpenShards, self._open_shards)
 
     async def run(self) -> None:
         await gather_results(
@@ -105,6 +108,17 @@ class Server:
 
     def _get_load(self) -> NodeLoad:
         return NodeLoad(self._disk.get_free_byte_count(), self._blob_service.is_writable)
+
+    async def _open_shards(self, request: OpenShards) -> None:
+        async def open_shard(shard: ShardReference) -> None:
+            host = await self._shards.get_host(request.attempt_id, shard)
+            await host.open_state(request.attempt_id, shard)
+
+        for shard in request.shards:
+            self.models.add_reference(request.attempt_id, shard)
+        await self._link.run_with_current_servers(
+            lambda: gather_results(map(open_shard, request.shards))
+        )
 
     async def _handle_shard_request(self, handler: _Handler, request: Any) -> Any:
         return await self._link.run_with_current_servers(

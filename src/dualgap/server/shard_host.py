@@ -20,14 +20,13 @@ from dualgap.solver.shard.state import (
     create_shard_state,
 )
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.digests import Digest, compute_digest
+from dualgap.storage.digests import compute_digest
 from dualgap.training.manifest import Plan, ShardParts
 from dualgap.training.messages import (
     ApplyStep,
     PullBase,
     PullModel,
     PushUpdate,
-    ShardName,
     ShardReference,
     StoredShard,
     SumUpdates,
@@ -69,15 +68,16 @@ class ShardHost:
         self._next_source: ModelSource | None = None
         self._has_step = False
         self._changes = Notifier()
-        # The last attempt that stored a state, and the last manifest that a worker named.
-        self._result: tuple[AttemptId, ShardReference] | None = None
-        self._named: tuple[Digest, ShardReference] | None = None
+
+    async def open_state(self, attempt_id: AttemptId, reference: ShardReference) -> None:
+        if attempt_id > self._attempt_id:
+            await self._get_state(reference)
 
     async def pull_base(self, request: PullBase) -> ModelSelection:
         features = await self._models.get_set(request.query.features)
         if request.attempt_id < self._attempt_id:
             raise UnavailableError(f"attempt {request.attempt_id} was superseded")
-        base = await self._get_state(await self._find_reference(request.shard))
+        base = await self._get_state(await self._models.find_reference(request.shard))
         return await self._models.select_model(base.source, request.query, features)
 
     async def pull_model(self, request: PullModel) -> ModelSelection | None:
@@ -93,7 +93,7 @@ class ShardHost:
         if request.attempt_id < self._attempt_id:
             return False
         features = await self._models.get_set(request.features) if request.features else None
-        reference = await self._find_reference(request.shard)
+        reference = await self._models.find_reference(request.shard)
         staged = await self._open_attempt(request.attempt_id, reference)
         return bool(staged and staged.stage_update(request.task_id, request.payload, features))
 
@@ -124,15 +124,6 @@ class ShardHost:
         if shard != self._base_reference:
             raise InternalError(f"attempt {attempt_id} has two bases of shard {self._shard_index}")
         return self._staged
-
-    async def _find_reference(self, name: ShardName) -> ShardReference:
-        if self._named is None or self._named[0] != name.base:
-            if self._result is not None and self._result[0] == name.parent_id:
-                reference = self._result[1]
-            else:
-                reference = await self._models.read_reference(name)
-            self._named = name.base, reference
-        return self._named[1]
 
     def _publish_model(self, source: ModelSource | None, has_step: bool) -> None:
         self._next_source, self._has_step = source, has_step
@@ -168,8 +159,9 @@ class ShardHost:
         write_seconds = self._context.get_monotonic_time() - start_time
         reference = replace(request.shard, parts=parts, is_initial=False)
         self._states.put_result(reference, hosted)
+        self._models.add_reference(request.attempt_id, reference)
         if staged is self._staged:
-            self.last_state, self._result = (parts, hosted), (request.attempt_id, reference)
+            self.last_state = parts, hosted
         sent_byte_count = self._context.network.sent_byte_count
         return StoredShard(parts, state.summary, write_seconds, sent_byte_count, state.slope_terms)
 

@@ -84,13 +84,13 @@ class ShardReference(msgspec.Struct, frozen=True, array_like=True):
 class ShardName(msgspec.Struct, frozen=True, array_like=True):
     """How a worker names a ShardReference: by the fields of its RunAttempt.
 
-    The server has the result of the attempt parent_id in memory, or else reads the manifest base.
+    The server has it from the ApplyStep or OpenShards with parent_id, or reads the manifest base.
     """
 
     plan: Digest
     shard_index: int
     base: Digest
-    parent_id: AttemptId | None
+    parent_id: AttemptId
 
 
 class ShardServers(msgspec.Struct, frozen=True, array_like=True):
@@ -154,7 +154,7 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     gets the same reply.
 
     model_digest identifies the shards' model in the manifest base, unless that is not stored.
-    parent_id is the attempt whose step gave those shards, if this leader ran it.
+    parent_id is the attempt whose step gave those shards, or else the id of their OpenShards.
     """
 
     attempt_id: AttemptId
@@ -172,7 +172,7 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     time_limit_seconds: float
     timeout: float
     model_digest: Digest | None = None
-    parent_id: AttemptId | None = None
+    parent_id: AttemptId = (0, 0)
 
     @property
     def is_evaluation(self) -> bool:
@@ -218,6 +218,16 @@ class ResendUpdate(Request[None], frozen=True):
     task_id: str
     shard_index: int
     address: str
+
+
+class OpenShards(Request[None], frozen=True):
+    """Leader to server: load its shards of a base that no step of this job's runner has given.
+
+    Nobody waits for the reply. Without this, all servers would read the manifest from three.
+    """
+
+    attempt_id: AttemptId
+    shards: tuple[ShardReference, ...]
 
 
 class PullBase(Request[ModelSelection], frozen=True, array_like=True):

@@ -56,7 +56,7 @@ class ShardExchange:
 
     def is_prefetching(self, request: RunAttempt) -> bool:
         """Tell whether the last prefetch was for the base of request."""
-        return self._prefetch_id is not None and self._prefetch_id == request.parent_id
+        return self._prefetch_id == request.parent_id
 
     async def get_cached_models(self, control: AttemptControl) -> Sequence[SelectedModel]:
         """Return the base of the attempt, for any feature sets, or nothing if it is incomplete."""

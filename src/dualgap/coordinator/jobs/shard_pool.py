@@ -3,7 +3,7 @@
 import logging
 import math
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from itertools import filterfalse
 from typing import Any, TypeVar
@@ -14,6 +14,7 @@ from dualgap.coordinator.state.term import Term
 from dualgap.errors import MemoryFullError, NotCertifiedError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId, NodeIdentity
 from dualgap.runtime.concurrency import await_with_check, gather_results
+from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.exchange.selections import compute_model_digest
@@ -27,7 +28,13 @@ from dualgap.training.memory import (
     estimate_shard_bytes,
     find_shard_shortage,
 )
-from dualgap.training.messages import ResendUpdate, ShardReference, ShardServers, StoredShard
+from dualgap.training.messages import (
+    OpenShards,
+    ResendUpdate,
+    ShardReference,
+    ShardServers,
+    StoredShard,
+)
 from dualgap.transport.calls import Request
 
 logger = logging.getLogger(__name__)
@@ -91,25 +98,29 @@ class ShardPool:
         self._slow_servers: list[NodeIdentity] = []
         # The servers that were cut off when they got shards, because the job needs their memory.
         self._required_ids: set[str] = set()
-        # The last attempt with a step, and its result.
-        self._last_step: tuple[AttemptId | None, Sequence[ShardParts]] = None, ()
+        # The last attempt with a step and its result, and what the references follow from.
+        self._last_step: tuple[AttemptId, Sequence[ShardParts]] = (0, 0), ()
+        self._base: object = None
+        self._notifications = TaskSet()
         # The fields of RunAttempt.
         self.model_digest: Digest | None = None
-        self.parent_id: AttemptId | None = None
+        self.parent_id: AttemptId = (0, 0)
 
     def assign_servers(self, manifest: Manifest) -> None:
         """Prepare an attempt whose base is manifest."""
         self._suspend_slow_servers()
         self._place_shards()
         self._moved_indices, self._earlier_calls = set(), []
+        if self._base == (base := (manifest.round == 0, manifest.shards)):
+            return
         self._references = [
             ShardReference.create(manifest.plan, index, parts, manifest.round)
             for index, parts in enumerate(manifest.shards)
         ]
         keys = (parts[:WEIGHTS_PART] for parts in manifest.shards)
         self.model_digest = compute_model_digest(keys) if all(manifest.shards) else None
-        attempt_id, shards = self._last_step
-        self.parent_id = attempt_id if shards == manifest.shards else None
+        (attempt_id, shards), self._base = self._last_step, base
+        self.parent_id = attempt_id if shards == manifest.shards else self._open_shards()
 
     def get_servers(self) -> ShardServers:
         return self._addresses
@@ -155,6 +166,16 @@ class ShardPool:
         replies = await gather_results(map(call_shard, range(self._shard_count)))
         self._earlier_calls.append(create_request)
         return replies
+
+    def _open_shards(self) -> AttemptId:
+        request_id, network = self._term.create_id(), self._term.context.network
+        shards, timeout = defaultdict(list), self._timing.get_transfer_timeout()
+        for server, reference in zip(self._servers, self._references, strict=True):
+            shards[server.address].append(reference)
+        for address, references in shards.items():
+            request = OpenShards(request_id, tuple(references))
+            self._notifications.start_task(network.call(address, request, timeout))
+        return request_id
 
     async def _call_shard(
         self, attempt: Attempt, index: int, create_request: RequestFactory[Reply]
