@@ -14,7 +14,8 @@ from tests.faults.workload import get_last_version
 
 # A letter is a round whose model is good, diverged or unevaluated, and published if in upper case.
 # "C" calibrates the intercept, and "." has no model. The constant model's objective is 0.69.
-PRIMALS = {"G": 1.3, "C": 1.3, "D": 1.4, "U": None}
+# "N" certifies the previous round's model with its own duals.
+PRIMALS = {"G": 1.3, "C": 1.3, "N": 1.3, "D": 1.4, "U": None}
 
 
 @pytest.fixture
@@ -32,6 +33,7 @@ def add_job(run, letters, omitted_rounds=(), state="cancelled", **fields):
         version_number += letter.isupper()
         primal = PRIMALS.get(letter.upper())
         model = {"version": version_number * letter.isupper(), "primal": primal, "gap": primal}
+        model |= {"next_manifest": "next", "certified": True} if letter in "Nn" else {}
         record = {
             "round": number,
             "elapsed_seconds": number,
@@ -58,6 +60,8 @@ def list_violated_rules(run):
     [
         ("..UGduGu", {}, []),
         ("GGUC", {}, []),
+        ("GgN", {}, []),
+        ("Ggn", {}, ["version_unpublished"]),
         ("GgG", {}, ["version_unpublished"]),
         ("GGu", {"reason": "reached max_rounds=3"}, ["version_unpublished"]),
         ("GDG", {}, ["diverged_version"]),

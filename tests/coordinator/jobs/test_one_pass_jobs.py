@@ -121,6 +121,20 @@ def test_only_a_large_calibration_takes_a_round(monkeypatch, has_own_round):
     experiment.simulation.run_scenario(run_job)
 
 
+def test_calibration_does_not_replace_the_published_constant_model(monkeypatch):
+    def choose_first_calibration(problem, row_sums):
+        return 0.01 * (experiment.states[-1].jobs[-1].round_count == 1)
+
+    monkeypatch.setattr(completion, "choose_calibration", choose_first_calibration)
+    experiment = Experiment(monkeypatch)
+
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=10.0)
+        assert [record.version.version for record in rounds] == [1, 2]
+
+    experiment.simulation.run_scenario(run_job)
+
+
 def interrupt_first_worker(experiment, monkeypatch):
     def create_expired_clock(control, reserved_seconds):
         request, job = control.request, experiment.states[-1].find_job("refresh")

@@ -1,4 +1,7 @@
-"""A committed model is published exactly if it was evaluated completely and has not diverged."""
+"""A committed model is published exactly if it was evaluated completely and has not diverged.
+
+If the duals of its pass certify it, the round of that pass publishes it.
+"""
 
 import bisect
 import math
@@ -68,13 +71,17 @@ def is_nonpublication_justified(
     job: Record, rounds: Rounds, model: Record, limit: float | None
 ) -> bool:
     """Without the job's files limit is None, and the dual bounds the constant model's objective."""
+    next_record = rounds.get(model["round"] + 1)  # That round evaluates the model.
+    successor = next_record and next_record["version"]
+    if successor and successor.get("next_manifest"):
+        # That version has the model's weights, apart from a calibration.
+        return bool(successor["version"] and successor["certified"] and not model["certified"])
     if model["primal"] is not None:
         limit = MAX_OBJECTIVE_RATIO * model["dual"] if limit is None else limit
         min_primal = limit * (1 - RELATIVE_TOLERANCE) + model["target_gap"]
         return model["primal"] > min_primal and not model["certified"]
     if model["round"] == max(rounds):
         return job["state"] != "certified" and "max_rounds" not in (job["reason"] or "")
-    next_record = rounds.get(model["round"] + 1)  # That round evaluates the model.
     return next_record is not None and next_record["unevaluated_block_count"] > 0
 
 

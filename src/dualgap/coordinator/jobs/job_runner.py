@@ -273,7 +273,13 @@ class JobRunner:
 
     def _find_certificate(self, next_dual: float = 0.0) -> Certificate | None:
         best_dual = transitions.get_best_dual(self.job.get_dual_bound_version())
-        return self._evaluation.find_certificate(self.workers.manifest.step, best_dual, next_dual)
+        step = self.workers.manifest.step
+        certificate = self._evaluation.find_certificate(step, best_dual, next_dual)
+        if certificate is None or certificate.step == step:
+            return certificate
+        # A version that has a number stays in its round's record, so its calibration takes a round.
+        version = self.job.recent_rounds[-1].version
+        return None if version and version.version else certificate
 
     def _is_head_accurate(self) -> bool:
         """Tell whether the head needs at most a calibration."""
