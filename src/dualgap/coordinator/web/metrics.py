@@ -124,8 +124,8 @@ async def _read_committed_state(reader: StateReader) -> CommittedState:
     job = max(started_jobs, key=lambda job: job.round_sequence, default=None)
     rounds = await reader.read_rounds(job, job.round_count - 2) if job else ()
     # The duration of a commit is stored by the next commit, so one that ends a job has none.
-    is_active = job is not None and job.is_active
-    measured = [record for record in rounds if "commit" in record.phase_seconds or not is_active]
+    is_certified = job is not None and job.state == "certified"
+    measured = [record for record in rounds if "commit" in record.phase_seconds or is_certified]
     return CommittedState(root, jobs, measured[-1] if measured else None)
 
 
