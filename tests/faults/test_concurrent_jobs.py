@@ -12,7 +12,7 @@ def test_concurrent_jobs_survive_faults(open_proxied_scenario, click_directory, 
         cluster, scenarios = first.cluster, [first]
         for index in range(3):
             other = Scenario(cluster, click_directory, tmp_path / f"{index}", f"concurrent-{index}")
-            stack.enter_context(other.run_readers("--read-interval=2"))
+            stack.enter_context(other.run_readers("--read-interval=4"))
             scenarios.append(other)
         job_ids = [
             item.submit_job(DATASET, **ENDLESS_OPTIONS | {"l2": f"{0.01 + index / 1000}/n"})

@@ -19,6 +19,8 @@ MAX_JOBS_PER_WORKER = 8
 MIN_WORKER_COUNT = 2
 # Beside other jobs, a job has at least one thread for this many rows, which keeps its passes short.
 MAX_ROWS_PER_THREAD = 2**20
+# A pass over fewer rows takes less time than the messages of a further worker.
+MIN_ROWS_PER_WORKER = 2**15
 # A job reserves rows only up to this fraction of a worker's memory, and streams the others.
 MAX_RESERVED_FRACTION = 0.75
 # One of k workers has about k to this power of a job's features: a quarter for 64.
@@ -54,6 +56,10 @@ class Reservation(NamedTuple):
 
     demand: JobDemand
     worker_ids: tuple[str, ...] | None = None
+
+
+def count_useful_workers(demand: JobDemand) -> int:
+    return max(MIN_WORKER_COUNT, demand.row_count // MIN_ROWS_PER_WORKER)
 
 
 class ClusterCapacity:

@@ -10,7 +10,12 @@ from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.protocol import transitions
 from dualgap.protocol.records import Job
 from dualgap.runtime.concurrency import Notifier
-from dualgap.scheduling.admission import ClusterCapacity, JobDemand, Reservation
+from dualgap.scheduling.admission import (
+    ClusterCapacity,
+    JobDemand,
+    Reservation,
+    count_useful_workers,
+)
 from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.throughput import SLOW_SHARE
 from dualgap.training.block_table import BlockTable
@@ -24,8 +29,8 @@ FAILOVER_SECONDS = 1.5
 EVICTION_TIMEOUT = 30.0
 # At most this many jobs wait for their own reasons. The others wait behind them.
 MAX_EXAMINED_COUNT = 32
-# Jobs leave room for the state of a finished one that has this multiple of their rows.
-RETAINED_ROW_RATIO = 4
+# Beside one with this multiple of its rows, a job is small. It leaves room for that one's state.
+LARGE_ROW_RATIO = 4
 
 
 def estimate_demand(plan: Plan, manifest: Manifest, table: BlockTable) -> JobDemand:
@@ -64,7 +69,7 @@ class JobAdmission:
         def is_suspended() -> bool:
             other = self._find_preempting_job(slot)
             if other is not None:
-                slot.wait_reason = f"higher priority: job {other.job_id} uses its workers"
+                slot.wait_reason = f"higher priority: job {other.job_id} is running"
             return other is not None or slot in self._eviction_times
 
         if not is_suspended():
@@ -136,14 +141,9 @@ class JobAdmission:
         return True
 
     def _find_preempting_job(self, slot: JobSlot) -> JobSlot | None:
-        for other in self._slots.slots.values():
-            if other.priority > slot.priority and other.is_starting:
-                return other
-            if other.priority > slot.priority and other.reservation:
-                ids = [item.get_reservation().worker_ids for item in (slot, other)]
-                if not (ids[0] and ids[1] and set(ids[0]).isdisjoint(ids[1])):
-                    return other
-        return None
+        """Jobs on different workers still share the servers and the leader."""
+        others = (item for item in self._slots.slots.values() if item.priority > slot.priority)
+        return next((item for item in others if item.is_starting or item.reservation), None)
 
     def _list_nodes(self) -> tuple[list[NodeIdentity], list[NodeIdentity]]:
         """Return the workers and the servers."""
@@ -213,8 +213,11 @@ class JobAdmission:
         running = [item.get_reservation() for item in peers if item.reservation]
         row_count = sum(item.demand.row_count for item in peers if item.demand)
         count = capacity.count_workers(demand, row_count)
+        max_row_count = max(item.demand.row_count for item in ranked if item.demand)
+        if max_row_count >= LARGE_ROW_RATIO * demand.row_count:
+            count = min(count, count_useful_workers(demand))
         retained = self._retained
-        if retained and retained.demand.row_count < RETAINED_ROW_RATIO * demand.row_count:
+        if retained and retained.demand.row_count < LARGE_ROW_RATIO * demand.row_count:
             retained = None
         lists = [running, [*running, retained] if retained and running else []]
         if isinstance(result := capacity.place_job(demand, count, *lists), str):
