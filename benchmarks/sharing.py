@@ -18,6 +18,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -100,7 +101,12 @@ def measure_rows(cluster: Cluster, executor: ThreadPoolExecutor) -> Iterator[Row
         for index in range(len(MARKET_FRACTIONS))
     ]
     serial_seconds, start_time = sum(time_job(cluster, job) for job in markets), time.monotonic()
-    time_jobs(markets, [0.0] * len(markets))
+    # 24 clients that poll at once would occupy the leader.
+    submit_job = partial(cluster.call_api, "/v1/jobs")
+    jobs = [job | {"id": f"{job['model']}-{time.time_ns()}"} for job in markets]
+    list(executor.map(submit_job, jobs))
+    for job in jobs:
+        time_job(cluster, job)  # Attaches to it.
     yield "24 models together, against one by one", time.monotonic() - start_time, serial_seconds
 
 
@@ -126,7 +132,7 @@ def main() -> None:
     for name, pairs in results.items():
         columns = *zip(*pairs, strict=True), [seconds / alone for seconds, alone in pairs]
         cells = (", ".join(f"{value:.2f}" for value in column) for column in columns)
-        print("", name, *cells, "", sep=" | ")
+        print("|", " | ".join([name, *cells]), "|")
 
 
 if __name__ == "__main__":
