@@ -26,7 +26,8 @@ measured 1.8 to 2.0. 99.7% are an int8 times one power of two. Only 90% to 94% f
 | 8 parts in flight, growing to 128 | Always 8 | Otherwise all readers wait for the same few servers. The growth lets the hedge delay follow. Not measured alone |
 | NumPy below 2^23 weights | Kernels always | Importing Numba takes 0.3 s and its first compilation 7 s |
 
-Shards of earlier releases interleave within a stripe. They are merged by a sort, with 12 temporary bytes per weight.
+Shards of earlier releases interleave within a stripe. They are merged by a stable sort, with 12 temporary bytes per weight.
+That takes 67 ns per weight, where segments took 38. With the default sort, which ignores ascending runs, and `np.isin` for the extra weights, it took 208.
 
 ## Measurements
 

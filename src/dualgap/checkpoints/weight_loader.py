@@ -17,7 +17,6 @@ from dualgap.model.sparse_weights import (
     SharedStripeError,
     SparseWeights,
     WeightBuilder,
-    convert_batches,
 )
 from dualgap.model.weight_parts import (
     STRIPE_BITS,
@@ -27,6 +26,7 @@ from dualgap.model.weight_parts import (
     encode_part,
     merge_batches,
     override_weights,
+    split_batches,
 )
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.runtime.fork_locks import delay_forks
@@ -146,9 +146,9 @@ class WeightLoader:
         byte_count = 0
 
         def decode_part(content: Buffer) -> Batch:
-            features, values = decode_weight_part(content)
-            is_kept = np.isin(features, overrides[0], invert=True, kind="sort")
-            return features[is_kept].astype(np.uint32), values[is_kept]
+            removals = overrides[0], np.zeros(len(overrides[0]))
+            features, values = override_weights(decode_weight_part(content), removals)
+            return features.astype(np.uint32), values
 
         async def load_part(part_index: int) -> Batch:
             nonlocal byte_count
@@ -159,8 +159,14 @@ class WeightLoader:
 
         overrides = self._index.get_extra_weights()
         extras = override_weights((np.zeros(0, np.uint32), np.zeros(0)), overrides)
-        batches = merge_batches([*await self._map_parts(load_part), extras])
-        return await run_blocking(convert_batches, self._index.feature_count, batches)
+        ranges = await run_blocking(split_batches, [*await self._map_parts(load_part), extras])
+        builder = WeightBuilder(self._index.feature_count, len(ranges))
+
+        def add_range(batches: list[Batch]) -> None:
+            builder.add_part(encode_part(*merge_batches(batches)))
+
+        await gather_results(self._run_in_thread(add_range, batches) for batches in ranges)
+        return await run_blocking(builder.create_weights)
 
     async def _map_parts(self, load_part: Callable[[int], Awaitable[Result]]) -> list[Result]:
         window = asyncio.Semaphore(MIN_WINDOW_SIZE)

@@ -5,7 +5,6 @@ features has a weight, and a stripe only if it has such a word.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -86,16 +85,21 @@ def align_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
     yield rest
 
 
-def merge_batches(batches: Sequence[Batch]) -> Iterator[Batch]:
-    """Yield the weights of batches whose features interleave, in ascending order."""
-    step = max(1, BATCH_SIZE // len(batches))
-    limits = max((features for features, _ in batches), key=len)[step::step]
-    bounds = [[0, *features.searchsorted(limits), len(features)] for features, _ in batches]
-    for ranges in zip(*map(pairwise, bounds), strict=True):
-        pieces = [(batch, slice(*pair)) for batch, pair in zip(batches, ranges, strict=True)]
-        features = np.concatenate([batch[0][piece] for batch, piece in pieces])
-        order = features.argsort()
-        yield features[order], np.concatenate([batch[1][piece] for batch, piece in pieces])[order]
+def split_batches(batches: Sequence[Batch]) -> list[list[Batch]]:
+    """Return the pieces of all batches for each of some ranges of whole stripes."""
+    step = max(1, BATCH_SIZE // 8 // len(batches))  # Such a range is sorted in the cache.
+    limits = np.unique(max((item[0] for item in batches), key=len)[step::step] >> STRIPE_BITS)
+    columns = []
+    for features, values in batches:
+        bounds = features.searchsorted(limits << STRIPE_BITS)
+        columns.append(zip(np.split(features, bounds), np.split(values, bounds), strict=True))
+    return list(map(list, zip(*columns, strict=True)))
+
+
+def merge_batches(batches: Sequence[Batch]) -> Batch:
+    features, values = map(np.concatenate, zip(*batches, strict=True))
+    order = features.argsort(kind="stable")  # Unlike the default, it merges the ascending runs.
+    return features.take(order), values.take(order)
 
 
 def override_weights(batch: Batch, overrides: Batch) -> Batch:
@@ -103,8 +107,10 @@ def override_weights(batch: Batch, overrides: Batch) -> Batch:
     if not len(overrides[0]):
         return batch
     starts, stops = (batch[0].searchsorted(overrides[0], side) for side in ("left", "right"))
-    features, values = (np.delete(array, starts[starts < stops]) for array in batch)
     is_nonzero = overrides[1].view(np.uint64) != 0
+    if not ((starts < stops) | is_nonzero).any():
+        return batch
+    features, values = (np.delete(array, starts[starts < stops]) for array in batch)
     indices = features.searchsorted(overrides[0][is_nonzero])
     return (
         np.insert(features, indices, overrides[0][is_nonzero]),
