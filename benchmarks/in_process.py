@@ -29,6 +29,7 @@ from dualgap.solver.local.pass_runner import Clock
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
 from dualgap.solver.method.frequent_columns import select_shard_features
+from dualgap.solver.newton.shift import NewtonSolver
 from dualgap.solver.parameters import ShardStep, StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import ShardState, continue_shard_state, create_shard_state
@@ -132,7 +133,7 @@ class InProcessJob:
         if previous:
             duals.update((key, previous.head.duals[key]) for key in duals.keys() & previous.blocks)
         self.head: Version = Version(state, shards, duals, None)
-        self.feedback = create_feedback(blocks)
+        self.feedback, self.newton = create_feedback(blocks), NewtonSolver(problem)
         self.assign_blocks([[*assignment[0], *sorted(self._retired)], *assignment[1:]])
 
     def assign_blocks(self, assignment: Sequence[Sequence[int]]) -> None:
@@ -173,7 +174,7 @@ class InProcessJob:
         problem, base, self.certified = self.problem, self.head, None
         sizes = [(worker, item.report.row_count) for worker, item in self._last_results.items()]
         workers = {worker for worker, keys in enumerate(self.assignment) if keys}
-        parameters = plan_step(problem, base.state).scale_changes(sizes, workers)
+        parameters = plan_step(problem, base.state, self.newton).scale_changes(sizes, workers)
         self._round_count += 1
         groups = {
             worker: tuple(key for key in self.assignment[worker] if key not in self._retired)
@@ -338,7 +339,14 @@ class InProcessJob:
             for index, transition in enumerate(transitions)
         ]
         decision = decide_step(
-            problem, base.state, parameters, reports, shard_sums, not self._pending, pending
+            problem,
+            base.state,
+            parameters,
+            reports,
+            shard_sums,
+            not self._pending,
+            pending,
+            self.newton,
         )
 
         def apply_step(index: int) -> ShardState:

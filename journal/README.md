@@ -11,6 +11,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 |---|---|---|
 | [method.md](method.md) | One controller for real and generated data | Current, except for absent workers |
 | [error-feedback.md](error-feedback.md) | Rounds with slow, absent and lost workers, and after suspensions | Current |
+| [newton-step.md](newton-step.md) | The leader's Newton step on the frequent features, and the `rho` that it allows | Current |
 | [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current |
 | [exchange-formats.md](exchange-formats.md) | A design for shards, payloads, duals and certificates around the row engine | Tasks and decay are built, with changes: tasks.md, event-time.md. The rest is not built |
 | [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |

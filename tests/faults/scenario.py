@@ -25,7 +25,7 @@ CERTIFIABLE_OPTIONS = {"l2": "10/n", "gap": 1e-4}
 MAX_CERTIFIABLE_ROUNDS = 20
 # The small penalty keeps the updates large, so that a lost or repeated one changes the audit.
 # Rounding keeps the gap above 1.5e-12, and a job with a target below 6e-13 ends as unreachable.
-ENDLESS_OPTIONS = {"l2": "0.01/n", "gap": 1e-12, "max_rounds": 1_000_000}
+ENDLESS_OPTIONS = {"l2": "0.001/n", "gap": 1e-12, "max_rounds": 1_000_000}
 
 
 class Scenario:

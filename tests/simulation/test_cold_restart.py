@@ -79,12 +79,12 @@ def test_stalled_warm_start_restarts_cold(
 
 
 def test_warm_start_near_its_round_limit_does_not_restart_without_a_stall(monkeypatch):
-    """Its third round has the number 3,998, so it passes 80% of max_rounds far above its gap."""
+    """Its second round has the number 3,998, so it passes 80% of max_rounds far above its gap."""
     create_manifest = job_runner.JobRunner._create_manifest
 
     def skip_rounds(runner, decision):
         manifest = create_manifest(runner, decision)
-        is_skipped = runner.job.options.job_id == "second" and manifest.round == 3
+        is_skipped = runner.job.options.job_id == "second" and manifest.round == 2
         return replace(manifest, round=3998) if is_skipped else manifest
 
     monkeypatch.setattr(job_runner.JobRunner, "_create_manifest", skip_rounds)

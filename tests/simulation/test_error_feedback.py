@@ -29,7 +29,7 @@ async def suspend_job(simulation):
     await simulation.client.send_change(api.SubmitJob(options))
 
 
-def run_job(monkeypatch, omitted_rounds, interrupt_job=None):
+def run_job(monkeypatch, omitted_rounds, interrupt_job=None, **job_options):
     """Return the job's committed steps, and for each worker's pass whether it had drift shifts and
     the worker's last update, both by round."""
     accept_report, run_round = Attempt.accept_report, JobRunner._run_round
@@ -66,7 +66,9 @@ def run_job(monkeypatch, omitted_rounds, interrupt_job=None):
 
     async def submit_job():
         await wait_until(lambda: states[-1].datasets)
-        options = JobOptions("job", "model", ("window",), gap=1e-12, max_rounds=ROUND_COUNT)
+        options = JobOptions(
+            "job", "model", ("window",), gap=1e-12, max_rounds=ROUND_COUNT, **job_options
+        )
         await simulation.client.send_change(api.SubmitJob(options))
         if interrupt_job:
             await wait_until(lambda: blocked_runners)
@@ -99,3 +101,18 @@ def test_suspended_job_keeps_its_feedback_and_the_last_updates(monkeypatch, omit
 def test_new_leader_has_feedback_from_its_second_round(monkeypatch):
     steps, _ = run_job(monkeypatch, {4, 5, 7}, restart_leader)
     assert list_pending_rounds(steps) == [4, 7] and steps[5].absent_fraction > 0
+
+
+def list_shifted_rounds(steps):
+    return [number for number, step in steps.items() if step and step.shift is not None]
+
+
+@pytest.mark.parametrize("interrupt_job", [None, suspend_job, restart_leader])
+def test_each_pass_of_an_l1_job_has_a_newton_step(monkeypatch, interrupt_job):
+    steps, _ = run_job(monkeypatch, {4, 7}, interrupt_job, l1="0.5/n", l2="0")
+    assert list_shifted_rounds(steps) == list(range(2, ROUND_COUNT + 1))
+
+
+def test_new_leader_omits_the_newton_step_while_it_lacks_the_feedback(monkeypatch):
+    steps, _ = run_job(monkeypatch, {5}, restart_leader, l1="0.5/n", l2="0")
+    assert list_shifted_rounds(steps) == [2, 3, 4, *range(6, ROUND_COUNT + 1)]

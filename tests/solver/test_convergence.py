@@ -181,13 +181,11 @@ def test_workers_with_disjoint_categories_do_not_diverge():
     assert_certified(create_job([rows], create_objective(rows, "squared", "l2"), 2), rows, 300)
 
 
-def test_descent_reconciles_workers_whose_mean_labels_differ():
+def test_workers_whose_mean_labels_differ_are_reconciled():
     case = next(case for case in CASES if case.name.startswith("elastic net"))
     partitions = generate_partitions(create_settings(case, 300_000, partition_count=48, seed=5))
     job = create_case_job(case, dict(enumerate(partitions)), 16)
-    records = list(job.run_rounds(40))
-    assert records[-1].is_certified
-    assert any(record.base.state.controller.descent.fraction for record in records)
+    assert list(job.run_rounds(25))[-1].is_certified
 
 
 def test_subnormal_weight_is_harmless():

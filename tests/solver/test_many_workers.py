@@ -11,8 +11,8 @@ def create_lasso_job(row_count, worker_count):
     return create_case_job(LASSO, dict(enumerate(generate_partitions(settings))), worker_count)
 
 
-def test_cycle_of_rho_does_not_sustain_itself_on_400_workers():
-    """The whole job takes minutes, but its first cycles decide whether it diverges."""
+def test_row_residual_falls_steadily_on_400_workers():
+    """The whole job takes minutes, but its first rounds decide whether it diverges."""
     job = create_lasso_job(2_000_000, 400)
     residuals = [job.head.state.row_residuals[1] for _ in job.run_rounds(21)][4:]
     peaks = [max(residuals[start : start + 3]) for start in range(0, len(residuals), 3)]
@@ -21,4 +21,4 @@ def test_cycle_of_rho_does_not_sustain_itself_on_400_workers():
 
 
 def test_lasso_certifies_on_100_workers():
-    assert count_rounds(create_lasso_job(200_000, 100), 220) <= 220
+    assert count_rounds(create_lasso_job(200_000, 100), 60) <= 60

@@ -116,7 +116,7 @@ class StepParameters(msgspec.Struct, frozen=True):
 
     The workers' momenta cancel only if their last changes sum to that of v. If some have left
     since, the others multiply theirs by change_scale. drift_shifts is empty, or has a float32 for
-    each of SolverState.frequent_features.
+    each of SolverState.frequent_features. Reports have a row_sample of sample_fraction of the rows.
 
     probes are the repairs at which reports have probe_sums; see certificate/probes.py.
     """
@@ -132,6 +132,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     drift_shifts: bytes = b""
     frequent_features: bytes = b""
     probes: tuple[DualRepair, ...] = ()
+    sample_fraction: float = 0.0
 
     @property
     def is_statistics(self) -> bool:
@@ -167,7 +168,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     slope_fraction is the fraction of its slopes that the pass added. After a REPAIR step, block_key
     is that of one of the worker's blocks. frequent_sums has two float32 rows for the frequent
     features: the change of v, and S_kj / S_j. constant_loss_sum is the constant model's loss on the
-    rows that a warm start's statistics added.
+    rows that a warm start's statistics added. row_sample is that of newton/hessian.py.
 
     probe_sums has DUAL_SUM and DUAL_MAGNITUDE for each probe. They are of the new duals after a
     complete pass, and of the base's duals in the completed blocks after an evaluation. After an
@@ -187,6 +188,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     frequent_sums: bytes = b""
     constant_loss_sum: float = 0.0
     probe_sums: tuple[float, ...] = ()
+    row_sample: bytes = b""
 
 
 class ShardReduction(NamedTuple):

@@ -51,6 +51,7 @@ from dualgap.solver.dense.block import (
 from dualgap.solver.dense.metric import MetricSchedule, update_metric
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.method.frequent_columns import select_frequent_features
+from dualgap.solver.newton.shift import NewtonSolver
 from dualgap.solver.parameters import (
     ColumnSummary,
     DenseParameters,
@@ -164,11 +165,16 @@ def choose_dual_repair(problem: Problem, state: SolverState) -> DualRepair:
     return DualRepair(*(scale * field for field in choose_dense_repair(problem, state.dense)))
 
 
-def plan_step(problem: Problem, state: SolverState) -> StepParameters:
+def plan_step(
+    problem: Problem, state: SolverState, newton: NewtonSolver | None = None
+) -> StepParameters:
     if not state.is_model:
         dense = DenseParameters(state.dense.weights)
         return StepParameters(state.kind, state.proximal, dense, state.passes)
     parameters = _plan_pass(problem, state)
+    if newton and state.kind == StepKind.SOLVE:
+        fraction = newton.plan_sample(state.controller.safeguard)
+        parameters = replace(parameters, sample_fraction=fraction)
     is_near = sum(estimate_next_residuals(problem, state)) <= _PROBE_RATIO * problem.target_gap
     is_early = problem.is_warm and state.controller.safeguard.step_count < _PROBED_WARM_PASS_COUNT
     if is_near or is_early or state.kind == StepKind.REPAIR:
@@ -248,6 +254,7 @@ def decide_step(
     shard_sums: Sequence[ShardSums],
     is_statistics_complete: bool,
     pending: PendingSlopes | None = None,
+    newton: NewtonSolver | None = None,
 ) -> Decision:
     """pending is that of ShardStep."""
     block = DenseBlock(problem, state.dense, state.proximal)
@@ -261,6 +268,7 @@ def decide_step(
             f"the objective is not finite (row sums={row_sums.tolist()}); "
             "rescale the features or the labels"
         )
+    last_safeguard = state.controller.safeguard
     choice, thread_count = None, sum(report.thread_count for report in reports)
     if state.kind == StepKind.STATISTICS:
         row_sums += state.starting_sums
@@ -304,6 +312,11 @@ def decide_step(
         )
     resolution = choose_anchor_resolution(state.controller.safeguard.step_fraction)
     step = replace(step, anchor_resolution=resolution)
+    if newton and state.kind == StepKind.SOLVE and newton.is_active(last_safeguard):
+        frequent = [item.frequent_columns for item in shard_sums]
+        safeguard = state.controller.safeguard
+        shift = newton.compute_shift(safeguard, step, reports, frequent, block, dense)
+        step = replace(step, shift=shift)
     dense = block.apply_step(dense, step)
     if parameters.dense.integer_repair is not None:
         # Otherwise choose_dense_repair would cancel one column's error, and restore the others'.

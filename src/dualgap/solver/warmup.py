@@ -28,6 +28,7 @@ from dualgap.solver.local.records import create_records
 from dualgap.solver.local.scans import EVALUATION, UNSET_DUAL, Limbs, Scan, ThreadSums, scan_tiles
 from dualgap.solver.local.shard_features import divide_numbering
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
+from dualgap.solver.newton.shift import NewtonSolver
 from dualgap.solver.parameters import DualRepair, IntegerRepair
 from dualgap.solver.problem import Problem, create_problem
 from dualgap.solver.shard.encoding import decode_shard_state
@@ -79,8 +80,9 @@ def load_round_kernels() -> None:
     shard = create_shard_state(problem, 0, np.zeros(0, np.int64), np.zeros(0))
     selection, duals = [BlockSelection(0)], np.full(2, UNSET_DUAL)
     hosted, exchange = host_state(shard), DirectExchange()
+    newton = NewtonSolver(problem)
     for _ in range(2):
-        parameters = replace(plan_step(problem, state), measures_gram=True)
+        parameters = replace(plan_step(problem, state, newton), measures_gram=True)
         (features,), _ = solver.list_feature_sets(problem)
         models = [exchange.pull_model(hosted, features)]
         step = StepInput(problem, parameters, models, selection, duals)
@@ -97,8 +99,10 @@ def load_round_kernels() -> None:
         total = shard.create_update_sum()
         exchange.add_update(hosted, total, result.updates[0])
         transition = add_updates(shard, total, parameters.proximal)
-        reduction = transition.reduce_updates(0.0, None)
-        decision = decide_step(problem, state, parameters, [result.report], [reduction], True)
+        reduction = transition.reduce_updates(0.0, None, state.frequent_features)
+        decision = decide_step(
+            problem, state, parameters, [result.report], [reduction], True, None, newton
+        )
         shard = transition.apply_step(decision.step)
         state, hosted = complete_step(problem, decision, [shard.summary]), host_state(shard, hosted)
     decode_shard_state(problem, 0, shard.parts)

@@ -1,10 +1,11 @@
-"""A leader's memory of the error feedback of one job, which outlives a suspension of the job."""
+"""A leader's memory of one job's error feedback and Newton step, which outlives a suspension."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.solver.feedback import Feedback, FeedbackStep, create_feedback
+from dualgap.solver.newton.shift import NewtonSolver
 from dualgap.solver.parameters import PendingSlopes, SlopeTerms, StepParameters
 from dualgap.solver.problem import Problem
 from dualgap.storage.digests import Digest
@@ -21,6 +22,7 @@ class JobFeedback:
         self._initial = self._next = create_feedback(range(block_count))
         self._states: dict[object, Feedback] = {}
         self._workers: dict[str, NodeIdentity] = {}
+        self.newton = NewtonSolver(problem)
 
     def resume_job(self) -> None:
         """Workers may have discarded their last updates during the suspension."""

@@ -30,7 +30,7 @@ from dualgap.solver.completion import (
     is_next_dual_promising,
 )
 from dualgap.solver.controller.safeguard import StalledJobError
-from dualgap.solver.method.frequent_columns import select_shard_features
+from dualgap.solver.method.frequent_columns import decode_features, select_shard_features
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.solver.steps import (
     Decision,
@@ -172,15 +172,20 @@ class JobRunner:
             self._retired_ids = range(0)
 
     async def _run_algebra(self, function: Callable[..., Result], *arguments: object) -> Result:
-        """The factorizations of a large dense block can outlast the leader's lease."""
-        if self._problem.dense_count > MAX_INLINE_DENSE_COUNT:
+        """The factorizations of a large dense block or of a Hessian can outlast the lease."""
+        state, count = self.workers.manifest.solver, self._problem.dense_count
+        if self._feedback.newton.is_active(state.controller.safeguard):
+            count += len(decode_features(state.frequent_features))
+        if count > MAX_INLINE_DENSE_COUNT:
             return await run_blocking(function, *arguments)
         return function(*arguments)
 
     async def _run_round(self, write_sequence: int, timer: PhaseTimer) -> None:
         """Run one attempt, which also evaluates its base. Commit it, or end the job at the base."""
         base, evaluation = self.workers.manifest, self._evaluation
-        parameters = await self._run_algebra(plan_step, self._problem, base.solver)
+        parameters = await self._run_algebra(
+            plan_step, self._problem, base.solver, self._feedback.newton
+        )
         is_last = base.round >= self.job.options.max_rounds
         attempt = None
         # A pass without steps takes half as long, and its update would be discarded.
@@ -329,6 +334,7 @@ class JobRunner:
             shard_sums,
             True,
             slopes,
+            self._feedback.newton,
         )
         timer.end_phase("sum")
         timeout = self._timing.get_transfer_timeout()

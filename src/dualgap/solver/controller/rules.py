@@ -23,13 +23,12 @@ from dualgap.solver.problem import Problem
 
 # A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
 _MIN_NONZEROS_PER_ROUND, _ROW_COST_IN_NONZEROS, _MAX_PASS_COUNT = 1_000_000, 20, 256
-# The dense block's part of hessian_fraction, and the acceleration down to which its rho rises.
-_DENSE_PEAK_FRACTION, _MIN_DENSE_ACCELERATION = 0.12, 0.3
-# The local momentum has half of its value after this many steps, and the anchor's at this fraction.
-_MOMENTUM_DELAY, _MOMENTUM_HESSIAN_FRACTION = 1.5, 0.1
-# Slack is held once it costs about this fraction of the target gap, and F is this much larger at
-# most.
-_SLACK_FRACTION, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.48, 10.0, 10.0
+# The acceleration down to which the dense block's rho rises.
+_MIN_DENSE_ACCELERATION = 0.3
+# The local momentum has half of its value after this many steps.
+_MOMENTUM_DELAY = 1.5
+# Slack is held once it costs about Tuning.slack_fraction, and F is this much larger at most.
+_HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 5.0, 10.0
 # The running average of the weights moves by _AVERAGE_SCALE / t.
 _AVERAGE_SCALE, _MAX_AVERAGE_RATE = 7.0, 0.2
 # Stalls raise the anchor's damping toward that average by up to this multiple of its first value.
@@ -37,11 +36,14 @@ _STALL_DAMPING = 2.0
 
 
 class Controller(msgspec.Struct, frozen=True):
-    """min_error is the smallest sum so far of F and the movement of the weights."""
+    """min_error is the smallest sum so far of F and the movement of the weights.
+
+    cycle_residual is F at the start of the present cycle.
+    """
 
     rho_scale: float = 1.0
     hessian_fraction: float = msgspec.field(default=0.0, name="hessian_share")
-    descent: rho.Descent = rho.Descent()
+    cycle_residual: float = 0.0
     min_error: float = math.inf
     margin_norm: float = 0.0
     local_momentum: float = 0.0
@@ -78,7 +80,7 @@ def start_controller(
 ) -> Choice:
     controller = Controller(
         rho.choose_first_scale(problem, columns, thread_count, is_warm),
-        rho.WARM_FRACTION if is_warm else rho.COLD_FRACTION,
+        rho.choose_first_fraction(problem, is_warm),
         margin_norm=columns.margin_norm,
         precision=create_precision(problem, columns.square_sum, columns.column_count),
     )
@@ -93,7 +95,8 @@ def update_controller(
     omits_rows = signals.processed_fraction < 1
     safeguard = observe_progress(problem, controller.safeguard, gap, error, row, omits_rows)
     cost = max(signals.slack_cost, row / _MAX_HOLD_RESIDUAL_RATIO)
-    hold_fraction = min(1.0, _SLACK_FRACTION * problem.target_gap / cost) ** _HOLD_EXPONENT
+    tuning = Tuning(problem)
+    hold_fraction = min(1.0, tuning.slack_fraction * problem.target_gap / cost) ** _HOLD_EXPONENT
     change = rho.compute_scale_change(problem, safeguard, signals, hold_fraction)
     min_objective = controller.min_objective
     if signals.objective is not None:
@@ -101,20 +104,17 @@ def update_controller(
         if rho.has_overshot(problem, safeguard, row, signals.objective - min_objective):
             change = max(0.0, change)
     step = safeguard.step_count
-    # A descent suppresses F and the movement only while it lasts.
-    min_error = min(controller.min_error, math.inf if controller.descent.fraction else error)
+    min_error = min(controller.min_error, error)
     # The rounding error of F must not stop the refinement of the grids.
     error = max(0.0, row - EPSILON * problem.constant_loss)
     error += signals.movement + signals.dual_movement
-    descent = rho.choose_descent(problem, controller.descent, step, min_error, signals)
-    fraction = rho.choose_hessian_fraction(problem, controller.descent, step, min_error, signals)
     controller = Controller(
-        controller.rho_scale * math.exp(0.0 if controller.descent.fraction else change),
-        descent.fraction or fraction,
-        descent,
+        controller.rho_scale * math.exp(change),
+        rho.choose_hessian_fraction(problem, controller.cycle_residual, step, min_error, signals),
+        rho.record_cycle_residual(controller.cycle_residual, step, signals),
         min_error,
         signals.margin_norm,
-        _choose_local_momentum(problem, controller, step),
+        tuning.local_momentum * step / (step + _MOMENTUM_DELAY),
         refine_precision(problem, controller.precision, gap, error, signals.rounding_residual),
         safeguard,
         min_objective,
@@ -125,13 +125,6 @@ def update_controller(
 def count_passes(problem: Problem) -> int:
     cost = problem.nonzero_count + _ROW_COST_IN_NONZEROS * problem.row_count
     return min(_MAX_PASS_COUNT, max(1, _MIN_NONZEROS_PER_ROUND // cost))
-
-
-def _choose_local_momentum(problem: Problem, controller: Controller, step_count: int) -> float:
-    """A momentum would continue a descent as a disagreement."""
-    if controller.descent.fraction:
-        return 0.0
-    return Tuning(problem).local_momentum * step_count / (step_count + _MOMENTUM_DELAY)
 
 
 def _choose_settings(
@@ -170,23 +163,27 @@ def _choose_anchored_settings(
     acceleration = enabled * safeguard.acceleration
     # The cycle is unstable if the workers' rows differ much, so stalls end it first.
     hessian_fraction = acceleration**3 * controller.hessian_fraction
-    dense_scale = controller.rho_scale / max(_MIN_DENSE_ACCELERATION, acceleration) ** 2
-    dense_scale *= (problem.curvature * problem.weight_sum) ** (tuning.rho_exponent - 1)
+    # A large rho would turn the anchor's momentum into a large change of v.
+    momentum_fraction = acceleration / (1 + (hessian_fraction / tuning.momentum_limit) ** 2)
+    unit_fraction = rho.compute_unit_fraction(problem, controller.rho_scale)
+    min_ratio = tuning.min_fraction_ratio / (1 + tuning.halving_row_count / problem.row_count)
+    hessian_fraction += acceleration * min_ratio * unit_fraction
+    dense_fraction = (
+        tuning.dense_rho * unit_fraction / max(_MIN_DENSE_ACCELERATION, acceleration) ** 2
+    )
     gain, dense_gain = (tuning.gain_factor, tuning.dense_gain) if step else (tuning.first_gain,) * 2
     margin = tuning.margin_fraction * step_fraction * problem.target_gap * problem.weight_sum
     proximal = proximal._replace(
         l1_margin=margin / controller.margin_norm if controller.margin_norm else 0.0,
         rho_scale=controller.rho_scale,
         hessian_fraction=hessian_fraction + rho.compute_min_fraction(problem, controller.rho_scale),
-        dense_fraction=tuning.dense_rho * dense_scale + _DENSE_PEAK_FRACTION * hessian_fraction,
+        dense_fraction=dense_fraction + tuning.dense_ratio * hessian_fraction,
         gain_factor=1 + acceleration * (gain - 1),
         gain_damping=tuning.gain_damping,
         dense_gain_factor=1 + acceleration * (dense_gain - 1),
         local_momentum=acceleration * controller.local_momentum,
         momentum_damping=tuning.momentum_damping,
     )
-    # A large rho would turn the anchor's momentum into a large change of v.
-    momentum_fraction = acceleration / (1 + (hessian_fraction / _MOMENTUM_HESSIAN_FRACTION) ** 2)
     rule = AnchorRule(
         momentum=momentum_fraction * tuning.momentum,
         dense_momentum=momentum_fraction * tuning.dense_momentum,

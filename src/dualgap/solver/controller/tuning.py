@@ -1,6 +1,6 @@
-"""The constants that differ between objectives. journal/method.md records how they were chosen.
+"""The constants that differ between objectives. All are dimensionless.
 
-All are dimensionless, and none can make a certificate false.
+None can make a certificate false. journal/method.md and newton-step.md record how they were chosen.
 """
 
 import math
@@ -8,59 +8,83 @@ from dataclasses import dataclass
 
 from dualgap.solver.problem import Problem
 
+# Logistic loss has the cycle if L1 is less than this fraction of its penalty.
+_MAX_CYCLE_L1_FRACTION = 0.2
+
 
 @dataclass(frozen=True)
 class Constant:
-    """The values for a smooth loss with only L2, for one with only L1, and for hinge loss."""
+    """The values for a smooth loss with the cycle of rho.py and without it, and for hinge loss."""
 
-    l2: float
-    l1: float
+    cycle: float
+    smooth: float
     hinge: float
 
     def __get__(self, tuning: "Tuning", _: object) -> float:
-        smooth_value = self.l2 + tuning.l1_fraction * (self.l1 - self.l2)
-        return smooth_value if tuning.is_smooth else self.hinge
+        if tuning.has_cycle:
+            return self.cycle
+        return self.smooth if tuning.is_smooth else self.hinge
 
 
 class Tuning:
-    """The constants of a smooth loss move from l2 to l1 with the fraction of that penalty."""
+    """The cycle suits jobs of a few rounds. The others rely on the Newton step from the start."""
 
     # See rho.py. The values of rho are relative.
-    rho_exponent = Constant(0.5, 0.54, 0.57)
-    cold_rho = Constant(1.8, 2.8, 1.7)
-    warm_rho = Constant(0.45, 0.3, 2.8)
+    rho_exponent = Constant(0.5, 0.53, 0.55)
+    cold_rho = Constant(1.8, 1.8, 1.7)
+    warm_rho = Constant(0.45, 0.12, 2.8)
+    cold_fraction = Constant(0.2, 0.05, 0.2)
+    # The lower limit of hessian_fraction, relative to compute_unit_fraction. It is halved at the
+    # row count, because hinge loss on few rows is too far from a quadratic for the Newton step.
+    min_fraction_ratio = Constant(0.0, 165.0, 55.0)
+    halving_row_count = Constant(0, 0, 30_000)
+    # hessian_fraction is a product of powers of the error and of F / movement.
+    peak_fraction = Constant(2.2, 1.8, 0.0)
+    error_exponent = Constant(0.68, 0.17, 0.0)
+    residual_exponent = Constant(0.58, 0.16, 0.0)
+    # The dense block's rho is a sum of multiples of rho_scale and of hessian_fraction.
     dense_rho = Constant(0.6, 1.8, 0.38)
-    peak_fraction = Constant(2.2, 2.0, 0.17)
-    # F is frozen above this multiple of the movements. With hinge loss it always exceeds them.
-    frozen_ratio = Constant(8.0, 8.0, math.inf)
+    dense_ratio = Constant(0.12, 1.2, 1.5)
     # The fraction of the target gap that F may keep.
-    residual_fraction = Constant(1.0, 0.49, 1.0)
+    residual_fraction = Constant(1.0, 0.42, 1.0)
     # The terms of the change of log(rho_scale): a constant, and a weight for each signal.
-    bias = Constant(-0.082, -0.17, -0.12)
+    bias = Constant(-0.082, -0.2, -0.13)
     movement_weight = Constant(0.16, 0.0, 0.14)
-    curvature_weight = Constant(0.021, 0.049, 0.0)
+    curvature_weight = Constant(0.021, 0.047, 0.0)
+    surplus_decrease = Constant(0.2, 0.67, 0.2)
     # See ProximalParameters and PassParameters. The first step has its own gain_factor.
-    first_gain = Constant(1.1, 0.71, 0.82)
-    gain_factor = Constant(0.71, 0.6, 0.61)
-    gain_damping = Constant(0.0, 0.06, 0.0)
-    dense_gain = Constant(0.71, 1.2, 0.61)
-    curvature_factor = Constant(0.51, 0.66, 0.86)
+    first_gain = Constant(1.1, 0.7, 0.82)
+    gain_factor = Constant(0.71, 0.67, 0.61)
+    gain_damping = Constant(0.0, 1.0, 0.0)
+    dense_gain = Constant(0.71, 1.15, 0.61)
+    curvature_factor = Constant(0.51, 0.53, 0.88)
     inactive_fraction = Constant(0.9, 0.9, 0.0)
-    local_momentum = Constant(0.9, 0.8, 1.0)
-    momentum_damping = Constant(0.6, 0.059, 2.8)
+    local_momentum = Constant(0.9, 0.67, 0.88)
+    momentum_damping = Constant(0.6, 0.06, 2.6)
     revisit_fraction = Constant(0.0, 0.0, 1.0)
-    # See AnchorRule.
-    momentum = Constant(0.58, 0.12, 0.21)
-    dense_momentum = Constant(0.6, 0.6, 0.3)
+    # See AnchorRule. Its momenta are halved at momentum_limit of hessian_fraction.
+    momentum = Constant(0.58, 0.22, 0.23)
+    dense_momentum = Constant(0.6, 0.47, 0.38)
+    momentum_limit = Constant(0.1, 1.0, 1.0)
     anchor_damping = Constant(0.0, 0.0, 0.65)
+    # See newton/shift.py. The delay counts passes, and the ridge is relative to rho_scale's term.
+    newton_delay = Constant(4, 0, 1)
+    newton_damping = Constant(3.0, 1.05, 1.9)
+    newton_ridge = Constant(0.007, 0.075, 0.026)
     # The grid of the weights, relative to the error.
     weight_resolution = Constant(0.6, 0.3, 0.3)
-    # The fraction of the target gap that the L1 margin costs.
-    margin_fraction = Constant(0.2, 0.1, 0.2)
+    # The fractions of the target gap that the L1 margin and the held slack cost.
+    margin_fraction = Constant(0.2, 0.26, 0.2)
+    slack_fraction = Constant(0.48, 0.33, 0.48)
 
     def __init__(self, problem: Problem) -> None:
+        l1 = convert_l1(problem)
         self.is_smooth = problem.loss.is_smooth
-        self.l1_fraction = convert_l1(problem) / (convert_l1(problem) + problem.l2)
+        self.has_cycle = (
+            self.is_smooth
+            and not problem.loss.is_quadratic
+            and l1 < _MAX_CYCLE_L1_FRACTION * (l1 + problem.l2)
+        )
 
 
 def convert_l1(problem: Problem) -> float:

@@ -129,7 +129,7 @@ def _select_columns(factor: Floats, is_selected: Flags) -> Floats:
 
 
 @compile_kernel()
-def _solve_system(factor: Floats, vector: Floats) -> Floats:
+def solve_system(factor: Floats, vector: Floats) -> Floats:
     """Return x with R'R x = vector."""
     size, result = len(vector), vector.copy()
     for row in range(size):
@@ -164,7 +164,7 @@ def solve_proximal_problem(
             if (is_active & ~is_factored).any():
                 active_factor, is_factored = factor, np.ones(len(center), bool)
             active_factor = _select_columns(active_factor, is_active[is_factored])
-            is_factored, step[is_active] = is_active.copy(), _solve_system(active_factor, slopes)
+            is_factored, step[is_active] = is_active.copy(), solve_system(active_factor, slopes)
         else:
             transform = invert_factor(compute_factor(factor[:, is_active]))
             product = multiply_vector(transform, slopes)

@@ -159,11 +159,11 @@ class DenseBlock:
         self._root = math.sqrt(proximal.curvature) * decode_matrix(state.factor)
         is_penalized = np.arange(count) >= self.intercept_count
         self._hessians = sum((row * row for row in self._root), np.zeros(count))
-        self._l1 = is_penalized * np.array(
+        self.l1 = is_penalized * np.array(
             [compute_solver_l1(proximal, item) for item in self._hessians]
         )
-        self._l2 = is_penalized * proximal.l2
-        diagonal = self._l2 + ~is_penalized * proximal.intercept_rho + _RIDGE**2 * self._hessians
+        self.l2 = is_penalized * proximal.l2
+        diagonal = self.l2 + ~is_penalized * proximal.intercept_rho + _RIDGE**2 * self._hessians
         self._rho_root = math.sqrt(proximal.dense_fraction) * self._root
         self._factor = compute_factor(self._rho_root, np.diag(np.sqrt(diagonal) + _MIN_NORM))
         self._solutions: dict[bytes, tuple[Floats, Floats]] = {}
@@ -204,7 +204,7 @@ class DenseBlock:
         solution, _ = self.solve_block(updated, step)
         change = self._rho_root @ (solution - self.anchor[SOLUTION])
         return ShardReduction(
-            margin_norm=float(np.sqrt(self._hessians) @ (abs(solution) * (self._l1 > 0))),
+            margin_norm=float(np.sqrt(self._hessians) @ (abs(solution) * (self.l1 > 0))),
             movement=float(change @ change),
         )
 
@@ -219,16 +219,16 @@ class DenseBlock:
         if step.kind == StepKind.STATISTICS:
             weights = _get_constant_model(self.problem) if step.resets_weights else weights
             anchor, change = create_anchor(weights), np.zeros_like(change)
-            subgradient = self._l2 * weights + self._l1 * np.sign(weights)
+            subgradient = self.l2 * weights + self.l1 * np.sign(weights)
         elif step.kind == StepKind.SOLVE:
             weights, subgradient = self.solve_block(updated, step)
             anchor = move_dense_anchor(step.rule, anchor, weights)
             if step.shift is not None:
-                slopes = subgradient - self._l2 * weights
+                slopes = subgradient - self.l2 * weights
                 weights = decode_vector(step.shift.dense)
                 shift_anchor(anchor, np.arange(len(weights)), weights.copy())
-                slopes = np.where(weights != 0, self._l1 * np.sign(weights), slopes)
-                subgradient = slopes + self._l2 * weights
+                slopes = np.where(weights != 0, self.l1 * np.sign(weights), slopes)
+                subgradient = slopes + self.l2 * weights
         weights[: self.intercept_count] += step.intercept_change
         arrays = weights, anchor, subgradient, change
         state = DenseState(updated.sums, updated.factor, *(item.tobytes() for item in arrays))
@@ -275,10 +275,10 @@ class DenseBlock:
         center, key = self.anchor[CENTER], dual_aggregate.tobytes()
         if key not in self._solutions:
             self._solutions[key] = solve_proximal_problem(
-                self._factor, dual_aggregate - self._l2 * center, center, self._l1
+                self._factor, dual_aggregate - self.l2 * center, center, self.l1
             )
         weights, subgradient = self._solutions[key]
-        return weights.copy(), subgradient + self._l2 * weights
+        return weights.copy(), subgradient + self.l2 * weights
 
 
 def set_tolerances(

@@ -29,6 +29,7 @@ from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.integer_repair import choose_dual_changes
 from dualgap.solver.local.model import LocalModel
 from dualgap.solver.local.pass_runner import Clock, PassRows, PassRunner
+from dualgap.solver.local.row_sample import sample_rows
 from dualgap.solver.local.shard_features import encode_statistics
 from dualgap.solver.local.square_sums import SquareSums
 from dualgap.solver.method.frequent_columns import decode_singles
@@ -256,6 +257,9 @@ class WorkerSolver:
         probe_sums = runner.combine_probe_sums(totals.probe_sums, row_count == len(duals))
         if parameters.resets_metric or parameters.measures_gram:
             factor = self._compute_dense_factor(step, duals, runner.progress).tobytes()
+        sample = b""
+        if parameters.sample_fraction:
+            sample = sample_rows(problem, parameters, blocks, step.selection, duals, generator)
         report = WorkerReport(
             len(duals),
             row_count,
@@ -269,6 +273,7 @@ class WorkerSolver:
             step.selection[0].key if settings.is_repair else None,
             self._model.encode_frequent_sums(problem, step.models, parameters.frequent_features),
             probe_sums=tuple(probe_sums.tolist()),
+            row_sample=sample,
         )
         return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
 

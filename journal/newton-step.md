@@ -1,0 +1,1 @@
+# A Newton step on the frequent features

@@ -1,0 +1,1 @@
+"""The leader's Newton step on the frequent features and the dense block."""
