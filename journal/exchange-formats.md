@@ -1,12 +1,12 @@
 # Formats around the row engine: shards, payloads, duals and certificates
 
-**Most of this is not built.** Release 0.4.0 keeps shard state 4, plan record 2, manifest 2 and the payloads that this file calls today's.
+This is the design as it was before any of it was built. "Today" means 9c1aceed, and the table names the files that supersede its parts.
 
 | Status | Parts |
 |---|---|
-| Built with changes | Tasks (section 4): [tasks.md](tasks.md). The headroom and the rescaling of decayed weights (section 3): [event-time.md](event-time.md). Temporary numberings (section 1), without announced sets: [feature-space.md](feature-space.md) |
+| Built with changes | Stripes (section 1), rounded scales and limits (2), format 5 and the step (3): [shard-state.md](shard-state.md). Tasks (section 4): [tasks.md](tasks.md). The headroom and the rescaling of decayed weights (section 3): [event-time.md](event-time.md). Temporary numberings (section 1), without announced sets: [feature-space.md](feature-space.md) |
 | Built otherwise | A warm start keeps its weights in an hour with many positives, without `CONSTANT_LOSS_SUM`: [docs/algorithm.md](../docs/algorithm.md#notation) |
-| Not built | Stripes of features, feature sets and `OpenAttempt` (1); the payloads and rounded scales (2); format 5 and the fused step (3); dual keys (4); the certificate from one pass, changes for readers, the Newton shift and concurrent jobs (5); one module per loss and the interface (6) |
+| Not built | Feature sets and `OpenAttempt` (1); the payloads (2); dual keys (4); the certificate from one pass, changes for readers, the Newton shift and concurrent jobs (5); one module per loss and the interface (6) |
 
 This specifies what leaves a worker or is stored per job. `packed-blocks-format.md` specifies the row engine's blocks,
 numbering and records. [exchange-measurements.md](exchange-measurements.md) has the figures and the rejected options. A part that no prototype ran is marked *untried*.
