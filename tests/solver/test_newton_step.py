@@ -11,7 +11,7 @@ from dualgap.model.objective import LOSSES, Objective
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.sparse_rows import concatenate_rows
 from dualgap.solver.method import frequent_columns
-from dualgap.solver.newton import hessian, lasso
+from dualgap.solver.newton import hessian, lasso, shift
 from dualgap.solver.newton.shift import NewtonSolver
 from tests.solver.random_jobs import Job, create_data
 
@@ -58,6 +58,24 @@ def test_sampled_hessian_with_its_errors_underestimates_no_direction_by_half(mon
     assert 1 < np.linalg.eigvals(np.linalg.solve(bound, expected)).real.max() < 2
 
 
+def test_sampled_rows_of_a_few_blocks_have_their_own_duals(monkeypatch):
+    """Each block is one tile, whose row weights identify it."""
+    monkeypatch.setattr(hessian, "_MAX_ROW_COUNT", 160)
+    generator = np.random.default_rng(0)
+    parts = [
+        create_rows(generator.normal(size=(32, 3)), np.arange(32) % 2.0, np.full(32, index + 1.0))
+        for index in range(20)
+    ]
+    job = create_job(parts, Objective("logistic", 1e-3, 0.0, True), 1)
+    *_, record = job.run_rounds(1)
+    rows = hessian._decode_rows([record.reports[0].row_sample])
+    keys = np.rint(rows.weights[::32] / 4).astype(int) - 1
+    assert np.diff(keys).tolist() == [4] * 4
+    unit = job.problem.scales.dual_unit
+    duals = abs(np.concatenate([job.head.duals[key] * unit / (key + 1) for key in keys]))
+    assert np.allclose(rows.slacks, duals * (1 - duals), atol=1e-6)
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_path_ends_at_the_minimum_over_the_weights_that_remain(seed):
     generator = np.random.default_rng(seed)
@@ -91,9 +109,12 @@ def test_only_a_leader_without_a_hessian_requests_rows():
     assert has_samples == [False, True, False, False, True, False]
 
 
-def test_short_logistic_l2_job_samples_no_rows():
+@pytest.mark.parametrize(("is_large", "expected_pass"), [(False, 5), (True, 2)])
+def test_logistic_l2_job_delays_its_sample(monkeypatch, is_large, expected_pass):
+    monkeypatch.setattr(shift, "_MIN_LARGE_NONZERO_COUNT", 0 if is_large else 2**60)
     job = Job(create_data("logistic"), "logistic", gap=1e-12)
-    assert not any(record.parameters.sample_fraction for record in job.run_rounds(4))
+    fractions = [record.parameters.sample_fraction for record in job.run_rounds(6)]
+    assert np.flatnonzero(fractions).tolist() == [expected_pass]
 
 
 def test_lasso_needs_the_newton_step_for_its_rounds(monkeypatch):

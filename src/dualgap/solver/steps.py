@@ -404,4 +404,5 @@ def _create_signals(
         columns.margin_norm,
         columns.slack_cost / problem.weight_sum if problem.l1 and not conjugate else math.inf,
         estimate_objective(problem, state, row_sums) if row_count == problem.row_count else None,
+        state.row_residuals[1],
     )

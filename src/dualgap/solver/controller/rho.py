@@ -15,8 +15,8 @@ from dualgap.solver.controller.tuning import Tuning, convert_l1
 from dualgap.solver.parameters import ShardReduction
 from dualgap.solver.problem import Problem
 
-# The limits of the first hessian_fraction of a warm start: absolute, and relative to sqrt(l2 / H).
-_WARM_FRACTION, _WARM_RATIO = 0.04, 2.0
+# The first hessian_fraction of a warm start, and the limit of a low one relative to sqrt(l2 / H).
+_WARM_FRACTION, _LOW_FRACTION_RATIO = 0.04, 2.0
 _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
 # The cycle of hessian_fraction, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
@@ -57,17 +57,19 @@ def choose_first_scale(
 
 
 def choose_first_fraction(problem: Problem, is_warm: bool) -> float:
-    """A pass that reduces the error by e leaves R of up to fraction^2 * e * H / l2.
-
-    That must not keep the first pass of a refresh from certifying, however many rows it has.
-    """
     tuning = Tuning(problem)
     if not is_warm:
         return tuning.cold_fraction
-    if not tuning.has_cycle:
-        return _WARM_FRACTION
+    return _limit_low_fraction(problem, _WARM_FRACTION) if tuning.has_cycle else _WARM_FRACTION
+
+
+def _limit_low_fraction(problem: Problem, fraction: float) -> float:
+    """A pass that reduces the error by e leaves R of up to fraction^2 * e * H / l2.
+
+    Outside the peaks, that must not delay the certificate, however many rows the job has.
+    """
     hessian = problem.curvature * problem.weight_sum
-    return min(_WARM_FRACTION, _WARM_RATIO * math.sqrt(problem.l2 / hessian))
+    return min(fraction, _LOW_FRACTION_RATIO * math.sqrt(problem.l2 / hessian))
 
 
 def compute_unit_fraction(problem: Problem, rho_scale: float) -> float:
@@ -108,10 +110,13 @@ def choose_hessian_fraction(
         return min(peak, _MAX_PEAK)
     if not tuning.has_cycle:
         return min(peak * row / (row + _HALVING_RATIO * problem.target_gap), _MAX_PEAK)
-    if row < tuning.residual_fraction * problem.target_gap:
+    next_row = row * min(1.0, row / signals.last_row_residual)
+    if next_row < tuning.residual_fraction * problem.target_gap:
         return 0.0  # A peak reduces only F, and delays R by a step.
     peak = min(peak, _MAX_PEAK) * _CYCLE[phase]
-    if phase == 0 and step_count > 1 + len(_CYCLE) and cycle_residual:
+    if phase:
+        return _limit_low_fraction(problem, peak)
+    if step_count > 1 + len(_CYCLE) and cycle_residual:
         ratio = row / (_FULL_PEAK_RATIO * (signals.movement + signals.dual_movement))
         decrease = math.log(cycle_residual / row, _FULL_PEAK_DECREASE)
         peak *= min(1.0, max(ratio * ratio, decrease))

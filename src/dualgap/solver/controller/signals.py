@@ -16,8 +16,9 @@ class Signals(NamedTuple):
 
     row_curvature is the mean curvature of a row's step relative to that of its loss, per pass.
     processed_fraction is the fraction of all rows that took a step. slack_cost is infinite unless
-    the bound scales the duals. objective is that of the base, if all rows took a step. See
-    PassMeasures, ShardReduction and ShardStep for the other fields.
+    the bound scales the duals. objective is that of the base, if all rows took a step.
+    last_row_residual is F of the step before. See PassMeasures, ShardReduction and ShardStep for
+    the other fields.
     """
 
     residuals: Residuals
@@ -29,3 +30,4 @@ class Signals(NamedTuple):
     margin_norm: float
     slack_cost: float
     objective: float | None
+    last_row_residual: float

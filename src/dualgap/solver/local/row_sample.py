@@ -20,6 +20,8 @@ from dualgap.solver.local.batches import (
 )
 from dualgap.solver.local.block_table import (
     TARGET_MASK,
+    TILE_MASK,
+    TILE_SHIFT,
     BlockSelection,
     PackedBlock,
     Targets,
@@ -55,11 +57,17 @@ def sample_rows(
     generator: np.random.Generator,
 ) -> bytes:
     """Return WorkerReport.row_sample, from evenly spaced tiles. No block may have ranks."""
-    table = create_table(blocks, selection, Targets(problem.dense_features))
-    tiles = list_tiles(table.first_rows)
+    first_rows = np.cumsum([0, *(block.row_count for block in blocks)])
+    tiles = list_tiles(first_rows)
     count = math.ceil(parameters.sample_fraction * len(tiles))
-    indices = (np.arange(count) * len(tiles) + generator.integers(len(tiles))) // count
-    visits, chunk = Visits(tiles[indices]), create_chunk(table, _CHUNK_TILE_COUNT)
+    sampled = tiles[(np.arange(count) * len(tiles) + generator.integers(len(tiles))) // count]
+    # A table takes time for each block and dictionary, and a large worker samples few of them.
+    used, ranks = np.unique(sampled >> TILE_SHIFT, return_inverse=True)
+    blocks, selection = [blocks[index] for index in used], [selection[index] for index in used]
+    table = create_table(blocks, selection, Targets(problem.dense_features))
+    table = table._replace(first_rows=first_rows[np.append(used, -1)])
+    visits = Visits(ranks << TILE_SHIFT | sampled & TILE_MASK)
+    chunk = create_chunk(table, _CHUNK_TILE_COUNT)
     settings, batch = create_row_settings(problem), create_batch(problem.dense_count)
     numbering = create_hash_table(decode_features(parameters.frequent_features))
     parts, index = [], 0

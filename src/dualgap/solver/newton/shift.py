@@ -35,6 +35,8 @@ from dualgap.solver.problem import Problem
 
 # The logarithm of the damping rises by this minus the cosine of two consecutive steps.
 _MIN_COSINE = 0.1
+# Beside passes over this many entries the sample is cheap, so only the first pass omits the step.
+_MIN_LARGE_NONZERO_COUNT = 2**27
 # The feedback estimates the changes of absent workers for each column alone. Its errors grow with
 # rho, and would be amplified along collinear columns without this ridge.
 _ABSENCE_RIDGE = 0.005
@@ -67,7 +69,9 @@ class NewtonSolver:
         self._problem, self._tuning = problem, Tuning(problem)
         self._hessian: Hessian | None = None
         self._last_direction: Floats | None = None
-        self._damping_factor = 1.0
+        self._damping_factor, self._delay = 1.0, self._tuning.newton_delay
+        if problem.nonzero_count >= _MIN_LARGE_NONZERO_COUNT:
+            self._delay = min(1, self._delay)
 
     def is_active(self, safeguard: Safeguard) -> bool:
         """Tell whether the SOLVE step after safeguard has a Newton step.
@@ -75,7 +79,7 @@ class NewtonSolver:
         The proof of the fallback covers only the anchor step.
         """
         is_accelerated = self._problem.method == "anchored" and safeguard.step_fraction == 1
-        return is_accelerated and safeguard.step_count >= self._tuning.newton_delay
+        return is_accelerated and safeguard.step_count >= self._delay
 
     def plan_sample(self, safeguard: Safeguard) -> float:
         """Return StepParameters.sample_fraction of that step."""
