@@ -1,4 +1,4 @@
-"""Measures the leader's CPU time per job start and per round, with the block count of a large job.
+"""Measures the CPU time of each role per job start and per round, with the block count of a large job.
 
     dualgap generate DATA --rows 640000 --features 5000 --partitions 400 --size-ratio 1
     python -m benchmarks.leader_load DATA --workers 100
@@ -16,6 +16,7 @@ from dualgap import Client, LocalCluster
 from dualgap.client.jobs import create_job_options
 
 ROUND_COUNT = 10
+ROLES = "coordinator", "server", "worker"
 
 
 def read_cpu_seconds(cluster: LocalCluster, role: str) -> float:
@@ -26,7 +27,7 @@ def read_cpu_seconds(cluster: LocalCluster, role: str) -> float:
 
 
 def measure_job(cluster: LocalCluster, client: Client, **options: object) -> dict[str, float]:
-    before = {role: read_cpu_seconds(cluster, role) for role in ("coordinator", "worker")}
+    before = {role: read_cpu_seconds(cluster, role) for role in ROLES}
     job = client.submit_job(create_job_options("model", DATASET, l2="10/n", **options))
     client.wait_for_job(job.options.job_id)
     return {role: read_cpu_seconds(cluster, role) - seconds for role, seconds in before.items()}
