@@ -97,28 +97,28 @@ def create_constants(proximal: ProximalParameters, codes: NarrowIntegers) -> Rec
 
 
 @compile_kernel()
-def compute_grid_weights(table: Records, codes: SignedBytes, indices: Integers) -> Floats:
-    weights, escape_count = np.empty(len(codes)), 0
-    for index in range(len(codes)):
-        row, escape_count = find_constants(codes[index], escape_count)
-        weights[index] = indices[index] * table[row].weight_spacing
-    return weights
-
-
-@compile_kernel()
 def compute_weights(
     proximal: ProximalParameters, codes: NarrowIntegers, indices: NarrowIntegers
 ) -> Floats:
-    table = create_constants(proximal, codes)
-    return compute_grid_weights(table, codes.small, widen_integers(indices))
+    table, values = create_constants(proximal, codes), widen_integers(indices)
+    weights, escape_count = values.view(np.float64), 0
+    for index in range(len(values)):
+        row, escape_count = find_constants(codes.small[index], escape_count)
+        weights[index] = values[index] * table[row].weight_spacing
+    return weights
+
+
+@compile_inline_kernel
+def find_grid_index(weight: float, inverse_spacing: float) -> np.int64:
+    """Return the index of the nearest grid point, or 0 without a column or beyond the grid."""
+    point = weight * inverse_spacing
+    return np.int64(np.rint(point) if abs(point) < _MAX_PREDICTED_INDEX else 0.0)
 
 
 @compile_kernel()
 def find_grid_indices(table: Records, codes: SignedBytes, weights: Floats) -> Integers:
-    """Return the index of the nearest grid point, or 0 without a column or beyond the grid."""
     indices, escape_count = np.empty(len(codes), np.int64), 0
     for index in range(len(codes)):
         row, escape_count = find_constants(codes[index], escape_count)
-        point = weights[index] * table[row].inverse_spacing
-        indices[index] = np.rint(point) if abs(point) < _MAX_PREDICTED_INDEX else 0.0
+        indices[index] = find_grid_index(weights[index], table[row].inverse_spacing)
     return indices

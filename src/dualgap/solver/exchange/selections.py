@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from dualgap.runtime.intrinsics import cast_to_bits
-from dualgap.runtime.kernels import compile_kernel
+from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.exchange.feature_sets import (
     Announcement,
     FeatureSet,
@@ -29,10 +29,10 @@ from dualgap.solver.exchange.narrow_integers import (
 )
 from dualgap.solver.exchange.scale_codes import (
     add_code_changes,
-    compute_grid_weights,
     compute_weights,
     create_constants,
-    find_grid_indices,
+    find_constants,
+    find_grid_index,
 )
 from dualgap.solver.kernels.arrays import Bytes, Floats
 from dualgap.solver.parameters import ProximalParameters
@@ -196,14 +196,23 @@ def _change_model(
         scales = narrow_integers(codes)
     weights = compute_weights(known_proximal, known.scales, known.weights)
     weights = move_values(weights.view(np.int64), removed, added).view(np.float64)
-    table = create_constants(proximal, scales)
-    indices = find_grid_indices(table, scales.small, weights)
-    for index, difference in enumerate(widen_integers(differences.weights)):
-        indices[np.uint64(index)] += difference
+    table, hashes = create_constants(proximal, scales), np.empty(len(weights), np.uint8)
+    indices, escape_count = widen_integers(differences.weights), 0
+    if len(indices) == 0:
+        indices = np.zeros(len(weights), np.int64)
     for item, value in enumerate(widen_integers(additions.weights)):
-        indices[added[item]] = value
-    hashes = hash_weights(compute_grid_weights(table, scales.small, indices))
+        indices[added[item]] = value  # Its known weight is 0.
+    for index in range(len(weights)):
+        row, escape_count = find_constants(scales.small[index], escape_count)
+        indices[index] += find_grid_index(weights[index], table[row].inverse_spacing)
+        hashes[index] = _hash_weight(indices[index] * table[row].weight_spacing)
     return scales, narrow_integers(indices), hashes
+
+
+@compile_inline_kernel
+def _hash_weight(weight: float) -> np.uint64:
+    bits = np.uint64(cast_to_bits(weight + 0.0))
+    return (bits ^ bits >> np.uint64(32)) * _HASH_MULTIPLIER >> np.uint64(56)
 
 
 @compile_kernel()
@@ -211,6 +220,5 @@ def hash_weights(weights: Floats) -> Bytes:
     """Return a byte for each weight, which is 0 for a weight of 0."""
     hashes = np.empty(len(weights), np.uint8)
     for index in range(len(weights)):
-        bits = np.uint64(cast_to_bits(weights[index] + 0.0))
-        hashes[index] = (bits ^ bits >> np.uint64(32)) * _HASH_MULTIPLIER >> np.uint64(56)
+        hashes[index] = _hash_weight(weights[index])
     return hashes
