@@ -1,4 +1,4 @@
-"""Measures the CPU time of each role per job start and per round, with the block count of a large job.
+"""Measures each role's CPU time per job start and per round, with a large job's block count.
 
     dualgap generate DATA --rows 640000 --features 5000 --partitions 400 --size-ratio 1
     python -m benchmarks.leader_load DATA --workers 100

@@ -12,9 +12,10 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [method.md](method.md) | One controller for real and generated data | Current, except for absent workers |
 | [error-feedback.md](error-feedback.md) | Rounds with slow, absent and lost workers, and after suspensions | Current |
 | [newton-step.md](newton-step.md) | The leader's Newton step on the frequent features, and the `rho` that it allows | Current |
-| [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current |
-| [exchange-formats.md](exchange-formats.md) | A design for shards, payloads, duals and certificates around the row engine | Tasks and decay are built, with changes: tasks.md, event-time.md. The rest is not built |
+| [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current, except for the payloads: feature-sets.md |
+| [exchange-formats.md](exchange-formats.md) | A design for shards, payloads, duals and certificates around the row engine | Built with changes, which its first table lists |
 | [shard-state.md](shard-state.md) | Format 5 of a shard's state, its roundings, its step and its placement | Current |
+| [feature-sets.md](feature-sets.md) | What a worker pulls and pushes: announced sets, differences and their encoding | Current |
 | [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |
 | [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Replaced by row-pass.md |
 | [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | The bytes are current. Its first table says which parts of the engine differ or are not built |

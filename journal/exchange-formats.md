@@ -4,9 +4,9 @@ This is the design as it was before any of it was built. "Today" means 9c1aceed,
 
 | Status | Parts |
 |---|---|
-| Built with changes | Stripes (section 1), rounded scales and limits (2), format 5 and the step (3): [shard-state.md](shard-state.md). Tasks (section 4): [tasks.md](tasks.md). The headroom and the rescaling of decayed weights (section 3): [event-time.md](event-time.md). Temporary numberings (section 1), without announced sets: [feature-space.md](feature-space.md) |
+| Built with changes | Stripes (section 1), rounded scales and limits (2), format 5 and the step (3): [shard-state.md](shard-state.md). Tasks (section 4): [tasks.md](tasks.md). The headroom and the rescaling of decayed weights (section 3): [event-time.md](event-time.md). Temporary numberings (section 1): [feature-space.md](feature-space.md). Feature sets, `OpenAttempt` and the payloads (1 and 2): [feature-sets.md](feature-sets.md) |
 | Built otherwise | A warm start keeps its weights in an hour with many positives, without `CONSTANT_LOSS_SUM`: [docs/algorithm.md](../docs/algorithm.md#notation) |
-| Not built | Feature sets and `OpenAttempt` (1); the payloads (2); dual keys (4); the certificate from one pass, changes for readers, the Newton shift and concurrent jobs (5); one module per loss and the interface (6) |
+| In other files of the [index](README.md) | Dual keys (4); the certificate from one pass, changes for readers, the Newton shift and concurrent jobs (5); one module per loss and the interface (6) |
 
 This specifies what leaves a worker or is stored per job. `packed-blocks-format.md` specifies the row engine's blocks,
 numbering and records. [exchange-measurements.md](exchange-measurements.md) has the figures and the rejected options. A part that no prototype ran is marked *untried*.

@@ -14,6 +14,7 @@ from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.runtime.tasks import TaskSet
+from dualgap.solver.exchange.feature_sets import FeatureSet
 from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.solver.local.block_table import StateMismatchError
 from dualgap.solver.local.compact_duals import compact_duals
@@ -224,10 +225,15 @@ class WorkerJob:
         block_ids = [item for item in sorted(assigned_ids) if not self._blocks[item].is_retired]
         selected = self._select_blocks(block_ids)
         last_updates = updates if request.phase == "pass" else None
-        async with store.lock:
-            if not (block_ids and store.has_blocks(selected)):
-                return
-            sets, _ = await store.run_solver(WorkerSolver.list_feature_sets, problem)
+        if not (block_ids and store.has_blocks(selected)):
+            return
+        sets: Sequence[FeatureSet] = [update.features for update in updates if update.features]
+        # Loads may have changed the sets of a pass. Small ones are not worth a thread switch.
+        if not sets or is_large(sets):
+            async with store.lock:
+                if not store.has_blocks(selected):
+                    return
+                sets, _ = await store.run_solver(WorkerSolver.list_feature_sets, problem)
         # A pass with probes often ends the job. A large model would then only delay its commit.
         if not (request.parameters.probes and is_large(sets)):
             apply_models = partial(self._apply_models, selected, last_updates, 1.0)
