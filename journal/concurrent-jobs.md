@@ -56,6 +56,25 @@ The commits of jobs that wait for the same swap share the next one. If that fail
 Requests of users are not batched: their replies depend on the root directly after their own change. Planning holds the lock of those requests, so submissions of one priority queue before it,
 and the commit of an import waits for one of them instead of 24. Planning outside the lock would gain nothing, because it is Python code on one core.
 
+## Measurements
+
+`benchmarks.sharing`: 8 one-core workers, with etcd, three coordinators and three servers on three more cores, on a machine with a load average of 30 to 68.
+The large job has 16M rows, and a small one 20,000. Each figure is the ratio to the same job alone. The series ran one after another, not alternately.
+
+| | 9c1aceed | Load 30 to 57 | Load 36 to 68 | Target |
+|---|---|---|---|---|
+| The slowest of five small jobs beside the large one | 14.4, 12.1 | 2.5, 2.9, 3.3 | 3.0, 3.2, 4.4 | 3 |
+| That large job | 1.20, 1.13 | 1.01, 1.16, 1.20 | 1.02, 1.13, 1.12 | |
+| The large job, suspended by five with a higher priority | 2.39, 2.35 | 1.15, 1.18, 1.49 | 1.19, 1.65, 1.46 | 1.2 |
+| A warm start after a small job | 1.10, 1.54 | 0.82, 1.10, 1.02 | 0.99, 1.25, 0.92 | 1 |
+| 24 models together, against one by one | 1.05 | 0.64, 0.49, 0.58 | 0.50, 0.54 | 0.5 |
+
+Alone, a small job took 0.85 to 1.33 s and the large one 6.9 to 8.6 s (1.0 and 7.9 to 8.5 s at 9c1aceed). The target of the third row assumed 0.3 and 12 s; here the five suspensions alone last over half of the large job.
+In the first series 24 clients polled at once, and in the second one. An earlier series, in which an urgent job used all workers, had 1.45 to 1.83 in that row, but also half the rows and only 8 cores.
+
+The stage `sharing` of `benchmarks.retrain` showed that the selections of rows dominate: 11 to 19 s for each pair on 8M rows in small blocks. It also showed a defect.
+After an import, each submission needed the new partitions, waited for them behind the other models' complete selections, and timed out. Small selections now have their own queue.
+
 ## Tests
 
 | Changed | Why |

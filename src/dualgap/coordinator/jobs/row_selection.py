@@ -37,6 +37,9 @@ logger = logging.getLogger(__name__)
 
 # Each selection occupies all workers, so more at a time would only cause timeouts.
 MAX_RUNNING_COUNT = 2
+# A submission may need the partitions of an import that overtook it, within its client's timeout.
+# So selections of at most this fraction of the partitions do not wait for larger ones.
+MAX_INCREMENTAL_FRACTION = 0.25
 # Selected rows wait this long for their submission, and delay garbage collection meanwhile.
 RETENTION_SECONDS = 20.0
 REQUESTS_PER_WORKER = 2
@@ -74,6 +77,7 @@ class RowSelector:
         self._pending: dict[str, _PendingRows] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._slots = asyncio.Semaphore(MAX_RUNNING_COUNT)
+        self._incremental_slots = asyncio.Semaphore(MAX_RUNNING_COUNT)
 
     async def poll_selection(self, options: JobOptions) -> bool:
         """Serve SelectRows."""
@@ -168,7 +172,8 @@ class RowSelector:
             if key not in known and source[1] != ALL_ROWS
         }
         if missing:
-            async with self._slots:
+            is_incremental = len(missing) <= MAX_INCREMENTAL_FRACTION * len(sources)
+            async with self._incremental_slots if is_incremental else self._slots:
                 results = await self._write_rows(list(missing.values()), pending.write_sequence)
             for (key, (partition, row_filter)), rows in zip(missing.items(), results, strict=True):
                 known[key] = pending.written[key] = _replace_rows(partition, row_filter, key, rows)
