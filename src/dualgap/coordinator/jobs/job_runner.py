@@ -23,6 +23,7 @@ from dualgap.runtime.concurrency import Result, run_blocking
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.certificate.bounds import Bounds
+from dualgap.solver.certificate.calibration import estimate_calibration_gain
 from dualgap.solver.completion import (
     Certificate,
     calibrate_intercept,
@@ -244,7 +245,8 @@ class JobRunner:
         gap = math.inf
         if parameters.probes and bounds:
             next_dual = evaluation.bound_next_dual(manifest.solver, attempt.included.values())
-            certificate, gap = self._find_certificate(next_dual), bounds.primal - next_dual
+            gain = estimate_calibration_gain(self._problem, evaluation.row_sums.tolist())
+            certificate, gap = self._find_certificate(next_dual), bounds.primal - gain - next_dual
         bounds = None if self._is_head_accurate() else bounds
         await self._commit_round(attempt, manifest, bounds, write_sequence, timer, certificate)
         self._base_gap = gap

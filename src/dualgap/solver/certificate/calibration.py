@@ -33,6 +33,12 @@ def choose_calibration(problem: Problem, row_sums: Sequence[float]) -> float:
     return 0.0 if is_calibrated else compute_intercept_change(problem, row_sums)
 
 
+def estimate_calibration_gain(problem: Problem, row_sums: Sequence[float]) -> float:
+    """Return about how much a calibration lowers the objective, in mean-loss units."""
+    change = choose_calibration(problem, row_sums)
+    return -change * row_sums[GRADIENT_SUM] / (2 * problem.weight_sum)
+
+
 def bound_calibrated_primal(
     problem: Problem,
     columns: ColumnSummary,
