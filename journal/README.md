@@ -16,6 +16,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [exchange-formats.md](exchange-formats.md) | A design for shards, payloads, duals and certificates around the row engine | Built with changes, which its first table lists |
 | [shard-state.md](shard-state.md) | Format 5 of a shard's state, its roundings, its step and its placement | Current |
 | [feature-sets.md](feature-sets.md) | What a worker pulls and pushes: announced sets, differences and their encoding | Current |
+| [one-pass-certificate.md](one-pass-certificate.md) | Certifying a model with the duals of its pass, calibration without an evaluation, and the first Newton step | Current |
 | [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |
 | [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Replaced by row-pass.md |
 | [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | The bytes are current. Its first table says which parts of the engine differ or are not built |

@@ -20,7 +20,7 @@ but only `alpha1` was compared with `w1`, and that gap is 3 to 25 times the targ
 | A Newton step with `f = 1.5` | `f = 2` | See below |
 | The commit also publishes the base with its own gap | It publishes one version | The simulator found numbers that no root ever had, with a retention of one version |
 
-A pass whose base is certified by its own duals is still discarded, as in 22 of the 336 refreshes below. If a warm start's first pass has a gap below 1.5 times the target, an evaluation of `w2` follows instead of a pass.
+A pass whose base is certified by its own duals is still discarded, as in 22 of the 336 refreshes below. If a warm start's first pass has a gap below 1.3 times the target, an evaluation of `w2` follows instead of a pass.
 
 ## The Newton step
 
@@ -38,7 +38,7 @@ peak hours (2^17 features, 20 workers, one of them slow; 3 seeds of 4 hours), re
 | `f = 3` | 119 | 0 | 1.17 to 1.29 |
 
 I expected the overshoot of the columns' common mode to dominate on the logs, and removing it gains almost nothing there. Of a gap of 8.1e-5, 3.0e-5 is `P(w1) - P*` and 5.1e-5 is `P* - D(alpha2)`.
-The first pass's settings are near their optimum: `hessian_fraction = 0` gains 2% to 7%, a first gain of 0.7 another 4% to 6%, and other values of `warm_rho`, the curvature factor and the weights' grid nothing.
+The first pass's settings are near their optimum: `hessian_fraction = 0` gains 2% to 7%, a first gain of 0.7 another 4% to 6% (but it costs warm jobs with a counter column up to 3 rounds), and other values of `warm_rho`, the curvature factor and the weights' grid nothing.
 
 ## The miniature hides the frequent columns
 
@@ -63,9 +63,13 @@ Extrapolating the pass's change by `a / (1 - a)` would leave the duals' limits.
 | Run | Result |
 |---|---|
 | `benchmarks.refresh_series`: 336 hours on a cluster of 4 workers, 2^17 features, 1.0e6 rows | All kept their sums and weights, and took one pass. The largest gap of a pass's duals was 5.4e-5. The 15 audits matched |
-| `benchmarks.refreshes`: 2^17 features, 20 workers, another one slow in each pass | R336 |
-| The same with 2^20 features and 64 workers, 3 of them slow, in 4 peak hours | R20 |
-| Random jobs of all losses and traits with absent and slow workers, against extended precision | SWEEP |
+| `benchmarks.refreshes`: 2^17 features, 20 workers, another one slow in each pass | Of 308 hours, 302 took one pass, and 6 two. All kept their sums |
+| The same with 2^20 features and 64 workers, 3 of them slow, in 4 peak hours of another seed | **1 of 4** took one pass, and the others two |
+| Those hours without slow workers, and with the first `hessian_fraction` of `choose_first_fraction` | **2 of 4**. In the others, `w2` had 9.1e-5 and 9.3e-5 with its own duals, so an evaluation suffices |
+| Random jobs of all losses and traits with absent and slow workers, against extended precision | 98 seeds beyond the tests' 36, with 1,854 bounds from probes: none was false |
+
+**One pass does not suffice in every peak hour.** The first of those two misses has 1.15e-4. A step of the intercept with `f = 1.5` from the repaired `v` gives 1.10e-4,
+damping the frequent columns 1.21e-4 to 1.30e-4, and `f = 3` gives 1.29e-4. The gap grows with the number of workers: the cluster of 4 has about half of that of 20.
 
 `benchmarks.retrain worker` at an eighth of its size (1.6e7 rows, 2^27 features, 8 cores; one run). Core-seconds with the import:
 

@@ -19,8 +19,8 @@ from dualgap.solver.steps import Decision, SolverState, estimate_next_residuals,
 
 # The gap with a pass's duals is about the estimate for its model, and rarely this much smaller.
 _MAX_ESTIMATE_RATIO = 1.3
-# A warm start's second model has about half of the first one's gap with the same duals.
-_MAX_FIRST_GAP_RATIO = 1.5
+# With the same duals, a warm start's first model has about this multiple of the second one's gap.
+_MAX_FIRST_GAP_RATIO = 1.3
 
 
 class Certificate(NamedTuple):
