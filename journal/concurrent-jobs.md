@@ -74,6 +74,8 @@ In the first series 24 clients polled at once, and in the second one. An earlier
 
 The stage `sharing` of `benchmarks.retrain` showed that the selections of rows dominate: 11 to 19 s for each pair on 8M rows in small blocks. It also showed a defect.
 After an import, each submission needed the new partitions, waited for them behind the other models' complete selections, and timed out. Small selections now have their own queue.
+With that, the preset `smoke` (1M rows) had submitted 14 of the 24 models when it was stopped after 140 s, at 13 to 26 s for each pair of selections. So that cost hardly depends on the rows, and was not profiled.
+Its refresh took 10.5 s instead of 6.7. The stage has not run to its end, nor at the target size.
 
 ## Tests
 

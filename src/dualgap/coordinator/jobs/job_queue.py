@@ -122,7 +122,11 @@ class JobQueue:
         if job is None or active.is_evicted:
             self._admission.release_slot(active.slot, has_ended=job is None)
         if job is None:
-            del self._jobs[active.slot.job_id]
+            del self._jobs[job_id := active.slot.job_id]
+            if last := find_job(self._term.writer.root, job_id):
+                logger.info(
+                    "job_finished job=%s state=%s reason=%r", job_id, last.state, last.reason
+                )
             return
         active.job, active.is_evicted = job, False
         active.task = self._tasks.start_task(self._run_stage(active, job))

@@ -515,9 +515,6 @@ class JobRunner:
     async def _read_finished_job(self, root: Root) -> None:
         job_id = self.job.options.job_id
         self.job = await self._term.reader.read_job(root, job_id)
-        logger.info(
-            "job_finished job=%s state=%s reason=%r", job_id, self.job.state, self.job.reason
-        )
 
     def _count_sent_bytes(self) -> int:
         return self._byte_count_offset + self._term.job_slots.count_sent_bytes(self._slot)

@@ -1,7 +1,6 @@
 """The state that a leader's components share during one epoch."""
 
 import asyncio
-import logging
 from collections.abc import Collection, Iterable, Sequence
 from itertools import chain
 
@@ -39,7 +38,6 @@ from dualgap.training.block_table import BlockTable, create_block_table, join_bl
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.manifest import Plan
 
-logger = logging.getLogger(__name__)
 # The interval at which the leader checks heartbeats and deadlines.
 TICK_SECONDS = 0.05
 # A server whose registration was lost in a rollback has this long to reach a new leader.
@@ -216,4 +214,3 @@ class Term:
             lambda root: transitions.finish_job(root, job_id, state, reason, seconds),
             is_batchable=True,
         )
-        logger.info("job_finished job=%s state=%s reason=%r", job_id, state, reason)
