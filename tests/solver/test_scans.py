@@ -17,7 +17,7 @@ from dualgap.rows.summary import summarize_rows
 from dualgap.solver.certificate.row_sums import LOSS_SUM, WEIGHT_SUM
 from dualgap.solver.kernels.fixed_point import DUAL_CHANNEL
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local import feature_space
+from dualgap.solver.local import buckets, feature_space
 from dualgap.solver.local.batches import RowSettings, create_row_settings
 from dualgap.solver.local.block_scanner import (
     BlockScanner,
@@ -157,8 +157,11 @@ def test_removing_large_terms_leaves_no_rounding_error(table, value, weight):
     check_square_sums(table, space, square_sums, keys)
 
 
-@pytest.mark.parametrize("thread_count", [1, 3])
-def test_statistics_are_exact_and_give_the_square_sums(table, thread_count, monkeypatch):
+@pytest.mark.parametrize(("thread_count", "bucket_rank_count"), [(1, 2**20), (3, 2**20), (3, 2**9)])
+def test_statistics_are_exact_and_give_the_square_sums(
+    table, thread_count, bucket_rank_count, monkeypatch
+):
+    monkeypatch.setattr(buckets, "_MIN_RANK_COUNT", bucket_rank_count)
     problem = table.problem
     space = FeatureSpace(problem.dense_features, Threads(thread_count))
     space.add_blocks(table.blocks)
@@ -200,6 +203,17 @@ def test_feature_without_a_rank_is_reported(table):
     space.slots = EMPTY_NUMBERING
     with pytest.raises(StateMismatchError, match="numbering lacks"):
         evaluate_blocks(space, table.weights)
+
+
+def test_statistics_report_a_feature_without_a_rank(table):
+    problem, space = table.problem, FeatureSpace(table.problem.dense_features, Threads())
+    space.add_blocks(table.blocks)
+    limbs, duals = create_shared_limbs(space), np.zeros(table.rows.row_count, np.int64)
+    space.numbering = EMPTY_NUMBERING
+    arguments = create_row_settings(problem), np.zeros(problem.dense_count)
+    scanner = BlockScanner(space, select_blocks(ALL_KEYS), *arguments)
+    with pytest.raises(StateMismatchError, match="numbering lacks"):
+        scanner.add_statistics(problem, 1.0, 1, duals, limbs, never_expire)
 
 
 def test_removed_block_is_not_retained(table):

@@ -71,12 +71,7 @@ class WorkerJob:
         assert isinstance(byte_count, int)
         if request.prepares_pass:
             block_ids = sorted(block.block_id for block in request.blocks if not block.is_retired)
-            selected, store = Selection(block_ids, self._blocks), self._store
-            async with store.lock:
-                if block_ids and store.has_blocks(selected):
-                    await store.run_solver(
-                        WorkerSolver.select_blocks, self._problem, selected.items
-                    )
+            await self._prepare_rows(Selection(block_ids, self._blocks))
         return byte_count
 
     def release_results(self) -> None:
@@ -237,7 +232,15 @@ class WorkerJob:
         # A pass with probes often ends the job. A large model would then only delay its commit.
         if not (request.parameters.probes and is_large(sets)):
             apply_models = partial(self._apply_models, selected, last_updates, 1.0)
-            await self._exchange.prefetch_models(control, sets, apply_models)
+            prefetch = self._exchange.prefetch_models(control, sets, apply_models)
+            await gather_results([prefetch, self._prepare_rows(selected)])
+
+    async def _prepare_rows(self, selected: Selection) -> None:
+        async with self._store.lock:
+            if selected.items and self._store.has_blocks(selected):
+                await self._store.run_solver(
+                    WorkerSolver.select_blocks, self._problem, selected.items
+                )
 
     async def _apply_models(
         self,

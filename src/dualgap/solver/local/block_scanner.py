@@ -11,7 +11,13 @@ from dualgap.solver.dense.algebra import compute_factor
 from dualgap.solver.kernels.arrays import Floats, Integers, Singles, allocate_aligned
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.local.batches import RowSettings, create_batch, stack_probes
-from dualgap.solver.local.block_table import TILE_SHIFT, BlockSelection, list_tiles
+from dualgap.solver.local.block_table import (
+    TILE_SHIFT,
+    BlockSelection,
+    StateMismatchError,
+    list_tiles,
+)
+from dualgap.solver.local.buckets import create_buckets, flush_buckets
 from dualgap.solver.local.chunks import Chunk, Visits, check_chunk, create_chunk
 from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
 from dualgap.solver.local.pass_runner import Clock, choose_call_size
@@ -157,6 +163,10 @@ class BlockScanner:
         )
         scan = self._scan._replace(kind=STATISTICS, duals=duals, statistics=settings, limbs=limbs)
         count, sums, parts = self._scan_blocks(scan._replace(repair=repair or scan.repair), clock)
+        arguments = scan.numbering, limbs.binary, scan.settings.is_cross_thread
+        threads = self._space.threads
+        if not all(threads.map_items(lambda part: flush_buckets(part.buckets, *arguments), parts)):
+            raise StateMismatchError("a row has a feature that the numbering lacks")
         for part in parts[1:]:
             for total, addend in zip(parts[0].limbs, part.limbs, strict=True):
                 total += addend
@@ -176,7 +186,7 @@ class BlockScanner:
         terms = allocate_aligned((len(NO_TERMS),), np.dtype(np.float64))
         terms[:] = NO_TERMS
         limb_count, integers = count * (scan.kind == STATISTICS), np.dtype(np.int64)
-        return ThreadSums(
+        sums = ThreadSums(
             np.zeros(0),
             terms,
             allocate_aligned((size, size), np.dtype(np.float64)),
@@ -187,6 +197,10 @@ class BlockScanner:
             ),
             np.zeros((2, count * (scan.kind == SQUARE_SUMS))),
         )
+        if scan.kind != STATISTICS:
+            return sums
+        has_ranks = scan.table.has_ranks or len(scan.weights.private) or scan.numbering.hash_shift
+        return sums._replace(buckets=create_buckets(scan.numbering, not has_ranks))
 
     def _scan_blocks(
         self, scan: Scan, clock: Clock = never_expire

@@ -179,7 +179,7 @@ def visit_tiles(
     tile_count, batch, dense = len(call.visits.tiles), state.batch, state.dense
     while stop < tile_count:
         first, stop = stop, decode_chunk(table, call.visits, stop, chunks[0])
-        rank_chunk(records.numbering, records.slots, chunks[0])
+        rank_chunk(records.numbering, records.slots, chunks[0], False)
         if call.shuffle_seed:
             shuffle_chunk(chunks[0], call.shuffle_seed + first, chunks[1])
         chunk = chunks[1 if call.shuffle_seed else 0]

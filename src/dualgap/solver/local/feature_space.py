@@ -281,11 +281,16 @@ class FeatureSpace:
 
 
 @compile_kernel(_nrt=False)
-def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk) -> None:
-    """Replace the features of shared entries by ranks, and those of valued entries by slots."""
+def rank_chunk(numbering: Numbering, slots: Numbering, chunk: Chunk, keeps_features: bool) -> None:
+    """Replace the features of valued entries by slots, and those of shared entries by ranks.
+
+    Only a table without ranks allows keeps_features, which omits the latter.
+    """
     row_count, kind = chunk.status[ROW_COUNT], chunk.status[SHARED_KIND]
     count = chunk.ends[SHARED_ENDS, row_count] + 0
-    is_known = replace_by_ranks(numbering, chunk.shared, count * (kind == FEATURES))
+    is_known = replace_by_ranks(
+        numbering, chunk.shared, count * (kind == FEATURES and not keeps_features)
+    )
     is_known &= _replace_targets(numbering, chunk.shared, count * (kind == MIXED), 0)
     is_known &= _replace_targets(
         slots, chunk.valued, chunk.ends[VALUED_ENDS, row_count] + 0, SHARED

@@ -50,6 +50,7 @@ from dualgap.solver.local.batches import (
     sum_dense_products,
 )
 from dualgap.solver.local.block_table import SHARED, TARGET_MASK, BlockTable
+from dualgap.solver.local.buckets import Buckets, append_entries, create_buckets
 from dualgap.solver.local.chunks import (
     PRIVATE_ENDS,
     PRIVATE_GROUP_SIZE,
@@ -61,7 +62,7 @@ from dualgap.solver.local.chunks import (
 )
 from dualgap.solver.local.decoder import decode_chunk
 from dualgap.solver.local.feature_space import ScanWeights, rank_chunk
-from dualgap.solver.local.numbering import Numbering
+from dualgap.solver.local.numbering import EMPTY_NUMBERING, Numbering
 from dualgap.solver.losses.kernels import (
     compute_derivatives,
     compute_dual_slack,
@@ -81,7 +82,7 @@ NO_TERMS = 0.0, np.inf, np.inf, 0.0, 0.0
 _COEFFICIENTS, _SQUARES = SCRATCH, SCRATCH + 4 * BATCH_SIZE
 # The random lines of other arrays evict the rare private numbers from the cache.
 _PRIVATE_LOOKAHEAD = np.uint64(96)
-_LIMBS_SIZE, _PAIR_SIZE = 8 * BINARY_LIMB_COUNT, 16
+_PAIR_SIZE = 16
 
 
 class StatisticsSettings(NamedTuple):
@@ -145,6 +146,7 @@ class ThreadSums(NamedTuple):
     dense_sums: Integers
     limbs: Limbs
     squares: Floats
+    buckets: Buckets = create_buckets(EMPTY_NUMBERING, False)
 
 
 @compile_kernel(_nrt=False)
@@ -163,7 +165,7 @@ def scan_tiles(
         next_visit = decode_chunk(scan.table, visits, next_visit, chunk)
         row_count = chunk.status[ROW_COUNT]
         if scan.kind != SLACK_FACTOR:
-            rank_chunk(scan.numbering, scan.slots, chunk)
+            rank_chunk(scan.numbering, scan.slots, chunk, sums.buckets.has_features)
         for start in range(0, row_count, BATCH_SIZE):
             size = min(BATCH_SIZE, row_count - start)
             load_batch(settings, chunk, start, size, scan.duals, scan.dense_weights, batch, dense)
@@ -198,8 +200,15 @@ def _get_entries(chunk: Chunk, kind: int, row: int, row_count: int) -> tuple[Any
 def _prefetch_row(array: Any, index: Any) -> None:
     address = get_array_address(array) + array.strides[0] * index
     prefetch_to_level_2(address)
-    if array.ndim > 1:  # A quarter of the rows of limbs end in the next line.
+    if array.ndim > 1:  # A row of limbs ends in the next line.
         prefetch_to_level_2(address + array.strides[0] - 1)
+
+
+@compile_inline_kernel
+def _prefetch_private(chunk: Chunk, entry: Any, private: Any) -> None:
+    for lane in range(PRIVATE_GROUP_SIZE):
+        number = chunk.private[entry + _PRIVATE_LOOKAHEAD + np.uint64(lane)]
+        prefetch_address(get_array_address(private) + private.strides[0] * number, False)
 
 
 @compile_inline_kernel
@@ -209,9 +218,7 @@ def _prefetch_group(chunk: Chunk, entry: Any, private: Any, cursor: Any, shared:
     The misses then overlap with the work on the private entries.
     """
     index, stop = cursor
-    for lane in range(PRIVATE_GROUP_SIZE):
-        number = chunk.private[entry + _PRIVATE_LOOKAHEAD + np.uint64(lane)]
-        prefetch_address(get_array_address(private) + private.strides[0] * number, False)
+    _prefetch_private(chunk, entry, private)
     if index < stop:
         _prefetch_row(shared, chunk.shared[index])
     return index + np.uint64(1), stop
@@ -223,6 +230,11 @@ def _finish_prefetches(
 ) -> None:
     for entry in range(*cursor):
         _prefetch_row(shared, chunk.shared[entry])
+    _prefetch_slots(chunk, start, size, slots)
+
+
+@compile_inline_kernel
+def _prefetch_slots(chunk: Chunk, start: int, size: int, slots: Any) -> None:
     for entry in range(*_get_entries(chunk, VALUED_ENDS, start, size)):
         if chunk.valued[entry] >= SHARED:
             _prefetch_row(slots, chunk.valued[entry] - SHARED)
@@ -372,7 +384,7 @@ def _add_statistics(
             loss = compute_loss(settings.loss, margin, batch[LABEL + index])
             sums.row_sums[SUM_COUNT] += batch[WEIGHT + index] * loss
         _add_weighted_rows(batch, WEIGHT, size, dense, sums.factor)
-    _add_shared_sums(chunk, start, size, batch, scan.limbs.binary, settings.is_cross_thread)
+    _add_shared_sums(scan, chunk, start, size, batch, sums.buckets)
     _add_valued_sums(scan, chunk, start, size, batch, sums.limbs.valued)
 
 
@@ -407,40 +419,40 @@ def _add_private_sums(
     chunk: Chunk, start: int, size: int, batch: Floats, private: Integers, shared: Limbs
 ) -> None:
     """Only a row whose label is a rate has two limits that are not 0."""
-    cursor, count = _get_entries(chunk, SHARED_ENDS, start, size), len(private) // 2
+    count = len(private) // 2
     for index in range(size):
         dual, upper, lower = _get_coefficients(batch, index)
         pairs, limit = (private[count:], upper) if upper else (private[:count], lower)
         address = get_array_address(pairs)
         for entry in range(*_get_groups(chunk, start + index)):
-            cursor = _prefetch_group(chunk, entry, pairs, cursor, shared.binary)
+            _prefetch_private(chunk, entry, pairs)
             for lane in range(PRIVATE_GROUP_SIZE):
                 number = chunk.private[entry + np.uint64(lane)]
                 add_integer_pair(address + _PAIR_SIZE * number, dual, limit)
         if upper != 0 and lower != 0:
             for entry in range(*_get_entries(chunk, PRIVATE_ENDS, start + index, 1)):
                 private[chunk.private[entry], 1] += lower
-    _finish_prefetches(chunk, start, size, cursor, shared.binary, shared.valued)
+    _prefetch_slots(chunk, start, size, shared.valued)
 
 
 @compile_kernel(_nrt=False)
 def _add_shared_sums(
-    chunk: Chunk, start: int, size: int, batch: Floats, shared: Integers, is_cross_thread: bool
+    scan: Scan, chunk: Chunk, start: int, size: int, batch: Floats, buckets: Buckets
 ) -> None:
-    address = get_array_address(shared)
-    last = max(1, chunk.ends[SHARED_ENDS, np.uint64(start + size)]) - 1
+    numbering, limbs, is_cross_thread = (
+        scan.numbering,
+        scan.limbs.binary,
+        scan.settings.is_cross_thread,
+    )
     for index in range(size):
         dual, upper, lower = _get_coefficients(batch, index)
-        channel, limit = (UPPER_CHANNEL, upper) if upper else (LOWER_CHANNEL, lower)
-        for entry in range(*_get_entries(chunk, SHARED_ENDS, start + index, 1)):
-            upcoming = _LIMBS_SIZE * chunk.shared[np.uint64(min(last, np.int64(entry) + 8))]
-            prefetch_address(address + upcoming, True)
-            prefetch_address(address + upcoming + _LIMBS_SIZE - 1, True)
-            first_limb = BINARY_LIMB_COUNT * np.int64(chunk.shared[entry])
-            add_element(shared, first_limb + DUAL_CHANNEL, dual, is_cross_thread)
-            add_element(shared, first_limb + channel, limit, is_cross_thread)
-            if upper != 0 and lower != 0:
-                add_element(shared, first_limb + LOWER_CHANNEL, lower, is_cross_thread)
+        entries = _get_entries(chunk, SHARED_ENDS, start + index, 1)
+        for part in range(2 if upper != 0 and lower != 0 else 1):
+            is_upper = upper != 0 and part == 0
+            pair = 0 if part else dual, upper if is_upper else lower
+            append_entries(
+                buckets, chunk.shared, entries, is_upper, pair, numbering, limbs, is_cross_thread
+            )
 
 
 @compile_inline_kernel

@@ -193,10 +193,20 @@ class WorkerSolver:
         if shifts:
             self._model.shift_drifts(step.problem, step.models, features, decode_singles(shifts))
 
-    def select_blocks(self, problem: Problem, selection: Sequence[BlockSelection]) -> None:
-        """Do the work of prepare_step that needs no model."""
+    def select_blocks(self, problem: Problem, selection: Sequence[BlockSelection]) -> int:
+        """Do the work of prepare_step that needs no model. Return the pass's thread count."""
         self.number_features(problem.dense_features)
         self._square_sums.select_blocks(selection, problem)
+        count = self._count_threads(sum(self.blocks[item.key].row_count for item in selection))
+        if not self._can_copy_rows():
+            self._space.discard_copies()
+        elif self._uncopied_pass_count == 0:
+            # This reads the mapped blocks, so it precedes the release of their pages.
+            self._space.find_spread_features(count)
+            self._space.copy_blocks()
+            self._uncopied_pass_count = -1
+        self._space.create_table(selection, count)
+        return count
 
     def apply_models(
         self,
@@ -207,17 +217,8 @@ class WorkerSolver:
         change_scale: float = 1.0,
     ) -> None:
         """Do the work of prepare_step for the shards whose model is for their current set."""
-        self.select_blocks(problem, selection)
-        count = self._count_threads(sum(self.blocks[item.key].row_count for item in selection))
-        if not self._can_copy_rows():
-            self._space.discard_copies()
-        elif self._uncopied_pass_count == 0:
-            # This reads the mapped blocks, so it precedes the release of their pages.
-            self._space.find_spread_features(count)
-            self._space.copy_blocks()
-            self._uncopied_pass_count = -1
+        count = self.select_blocks(problem, selection)
         self._model.apply_models(problem, models, last_updates, change_scale, count, selection)
-        self._space.create_table(selection, count)
 
     def solve_step(
         self, step: StepInput, last: StepResult | None, seed: int, clock: Clock
