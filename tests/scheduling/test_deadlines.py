@@ -4,21 +4,19 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from dualgap.membership.heartbeats import TaskProgress
 from dualgap.scheduling.deadlines import AttemptTimes
-from dualgap.scheduling.timing import Timing, compute_time_limit
+from dualgap.scheduling.timing import Timing
 from dualgap.solver.parameters import StepKind
 from dualgap.training.attempt import Attempt
 from tests.protocol.builders import ATTEMPT_ID, BASE, create_group, create_report
 
 
-def compute_deadlines(seconds, worker_count, phase="pass", last_weight=1.0):
+def create_times(seconds, worker_count, last_weight=1.0, probes=("probe",)):
     """The first workers have reported after seconds, and the others are pending."""
-    request = SimpleNamespace(
-        attempt_id=ATTEMPT_ID,
-        base=BASE,
-        phase=phase,
-        is_evaluation=phase == "evaluation",
-        parameters=SimpleNamespace(kind=StepKind.SOLVE, resets_metric=False),
+    request = SimpleNamespace(attempt_id=ATTEMPT_ID, base=BASE, phase="pass")
+    request.parameters = SimpleNamespace(
+        kind=StepKind.SOLVE, probes=probes, resets_metric=False, proximal=SimpleNamespace(sigma=0.0)
     )
     groups = {
         str(index): (replace(create_group("state", [index]), worker_id=str(index)),)
@@ -28,41 +26,73 @@ def compute_deadlines(seconds, worker_count, phase="pass", last_weight=1.0):
     weights[str(worker_count - 1)] = last_weight
     times = AttemptTimes(attempt, Timing(None, 0.0), weights, worker_count)
     for worker_id, time in zip(groups, seconds, strict=False):
-        report = replace(create_report(groups[worker_id]), phase_seconds={"pass": time})
+        phases = {"decode": 0.2 * time, "pass": 0.6 * time, "encode": 0.2 * time}
+        report = replace(create_report(groups[worker_id]), phase_seconds=phases)
         attempt.accept_report(worker_id, report)
         times.record_report(worker_id, time)
-    return times.compute_deadlines()
+    return times
 
 
-def test_nobody_is_late_before_two_thirds_have_reported():
+def compute_deadlines(*arguments, **options):
+    return create_times(*arguments, **options).compute_deadlines()
+
+
+def test_nobody_is_late_without_progress_before_two_thirds_have_reported():
     assert compute_deadlines([10.0] * 66, 100) == (math.inf, math.inf)
-    assert compute_deadlines([10.0] * 67, 100).limit_seconds < 18
+    assert compute_deadlines([10.0] * 67, 100).late_seconds < 18
 
 
 @pytest.mark.parametrize(("count", "worker_count"), [(7, 8), (95, 100), (399, 400)])
-def test_pass_closes_near_the_median_without_a_few_workers(count, worker_count):
-    limit, late = compute_deadlines([10.0] * count, worker_count)
-    assert 10 < limit < 12.5
-    assert limit < late < 14.5
+def test_backup_tasks_get_as_long_as_the_owners_before_a_pass_closes(count, worker_count):
+    late, close = compute_deadlines([10.0] * count, worker_count)
+    assert 15 <= late < 16 and close == 2 * late
 
 
-@pytest.mark.parametrize(("count", "worker_count"), [(1, 2), (2, 3), (3, 4), (80, 100)])
-def test_pass_waits_for_a_large_fraction_of_the_rows(count, worker_count):
-    assert compute_deadlines([10.0] * count, worker_count).limit_seconds > 13.5
+@pytest.mark.parametrize(("count", "worker_count"), [(1, 2), (2, 3), (67, 100)])
+def test_attempt_waits_longer_for_a_large_fraction_of_the_rows(count, worker_count):
+    assert compute_deadlines([10.0] * count, worker_count).late_seconds > 17
+
+
+def test_pass_of_few_workers_closes_near_the_median_unless_it_has_probes():
+    limit, close = compute_deadlines([10.0] * 7, 8, probes=())
+    assert 10 < limit < 12.5 and limit < close < 16.5
+    assert create_times([], 8).allows_backups and create_times([], 16, probes=()).allows_backups
+    assert not create_times([], 8, probes=()).allows_backups
 
 
 def test_worker_with_more_rows_gets_more_time():
-    assert compute_deadlines([10.0] * 99, 100, last_weight=3.0).limit_seconds > 30
+    assert compute_deadlines([10.0] * 99, 100, last_weight=3.0).late_seconds > 45
 
 
-@pytest.mark.parametrize("phase", ["statistics", "evaluation"])
-def test_backup_tasks_start_before_a_scan_is_interrupted(phase):
-    limit, late = compute_deadlines([10.0] * 99, 100, phase)
-    assert 15 <= late < 16 < limit < 21
+@pytest.mark.parametrize(
+    ("seconds", "fraction", "row_seconds", "expected"),
+    [
+        ((2.0, 8.0), 0.9, 6.0, 12.6),  # It has recovered.
+        ((2.0, 8.0), 0.9, 30.0, 23.0),  # It has become five times slower.
+        ((7.0, 3.0), 0.5, 6.0, 15.0),  # It has started late.
+        ((10.0,), 0.0, 0.0, 26.0),
+        ((2.0, 7.0, 1.0), 1.0, 6.0, 11.0),
+    ],
+)
+def test_forecast_follows_the_recent_speed(seconds, fraction, row_seconds, expected):
+    times = create_times([10.0] * 7, 64)
+    times.record_progress("63", TaskProgress(ATTEMPT_ID, seconds, fraction, row_seconds), 10.0)
+    assert times.forecast_owners(10.0) == {"63": pytest.approx(expected)}
 
 
-def test_time_limit_needs_two_thirds_and_spares_workers_that_queue():
-    assert compute_time_limit([1.0] * 6, 10) == math.inf
-    assert 1 < compute_time_limit([1.0] * 7, 10) < 1.3
-    assert 1 < compute_time_limit([1.0] * 7 + [5.0] * 3, 10) < 1.3
-    assert compute_time_limit(range(1, 68), 100) > 100
+def test_no_forecast_precedes_a_tenth_of_the_reports_or_follows_an_obstruction():
+    for times in create_times([10.0] * 6, 64), (obstructed := create_times([10.0] * 7, 64)):
+        obstructed.record_obstruction(6.0)
+        times.record_progress("63", TaskProgress(ATTEMPT_ID, (10.0,)), 10.0)
+        assert not times.forecast_owners(10.0)
+
+
+def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
+    free_times = {str(index): 10.0 + index / 10 for index in range(63)}
+    worker_ids, task_count, end_time = create_times([10.0] * 7, 64).plan_backups(
+        1.0, 1.0, free_times
+    )
+    assert 32 <= len(worker_ids) < 48 and worker_ids == list(free_times)[: len(worker_ids)]
+    assert 26 < end_time < 28 and task_count == 16
+    assert create_times([], 64).plan_backups(1 / 16, 1 / 16, free_times).task_count == 1
+    assert 16 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 18

@@ -3,6 +3,8 @@
 import random
 from dataclasses import dataclass, field, replace
 
+from tests.simulation.backups import BACKUP_CONSTANTS
+
 FAULT_KINDS = (
     *("loss", "delay", "duplication", "late_message", "late_swap", "partition", "link_failure"),
     *("pause", "slowdown", "kill", "power_loss", "torn_write", "cluster_power_loss"),
@@ -190,7 +192,9 @@ def add_stragglers(scenario):
         scenario,
         worker_count=generator.randint(3, 7),
         initial_partitions=choose([("p0", "p1"), ("large",)]),
-        constants=scenario.constants | {"solver.local.block_scanner._MIN_GROUP_ROWS": 1},
+        constants=scenario.constants
+        | {"solver.local.block_scanner._MIN_GROUP_ROWS": 1}
+        | BACKUP_CONSTANTS,
         fault_sequences=(*scenario.fault_sequences, *sequences),
     )
 

@@ -7,6 +7,7 @@ from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.training.attempt import Attempt
+from tests.simulation.backups import BACKUP_CONSTANTS
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -29,7 +30,7 @@ async def suspend_job(simulation):
     await simulation.client.send_change(api.SubmitJob(options))
 
 
-def run_job(monkeypatch, omitted_rounds, interrupt_job=None, **job_options):
+def run_job(monkeypatch, omitted_rounds, interrupt_job=None, has_backups=False, **job_options):
     """Return the job's committed steps, and for each worker's pass whether it had drift shifts and
     the worker's last update, both by round."""
     accept_report, run_round = Attempt.accept_report, JobRunner._run_round
@@ -61,7 +62,8 @@ def run_job(monkeypatch, omitted_rounds, interrupt_job=None, **job_options):
     monkeypatch.setattr(JobRunner, "_run_round", record_round)
     monkeypatch.setattr(Attempt, "accept_report", omit_report)
     monkeypatch.setattr(WorkerSolver, "prepare_step", record_pass)
-    simulation = Simulation(Scenario(0, activities=(), constants=CONSTANTS))
+    constants = CONSTANTS | (BACKUP_CONSTANTS if has_backups else {})
+    simulation = Simulation(Scenario(0, activities=(), constants=constants))
     states = simulation.history.states
 
     async def submit_job():
@@ -88,6 +90,15 @@ def test_omitted_slopes_are_pending_and_added_in_the_next_pass(monkeypatch):
     steps, passes = run_job(monkeypatch, {4})
     assert list_pending_rounds(steps) == [4]
     assert [number for number, inputs in passes.items() if inputs[0][0]] == [5, 6]
+
+
+def test_backup_tasks_add_the_slopes_of_their_owner(monkeypatch):
+    steps, passes = run_job(monkeypatch, {4}, has_backups=True)
+    assert not list_pending_rounds(steps) and steps[4].absent_fraction == 0
+    # The tasks have no last update, and nor has the owner in the next pass.
+    assert set(passes[4]) == {(False, True), (True, False)}
+    assert set(passes[5]) == {(True, True), (True, False)}
+    assert set(passes[6]) == {(False, True)}
 
 
 @pytest.mark.parametrize("omitted_rounds", [set(), {4, 5}], ids=["complete", "omitted"])

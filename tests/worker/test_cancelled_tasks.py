@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 
 from dualgap.errors import MemoryFullError, UnavailableError
-from dualgap.training.messages import CancelTask
+from dualgap.training.messages import CancelTask, ShardServers
 from dualgap.worker.tasks import WorkerTasks
 
-REQUEST = SimpleNamespace(attempt_id=(1, 1), task_id="worker/1", shards=(), time_limit_seconds=1)
+REQUEST = SimpleNamespace(attempt_id=(1, 1), task_id="worker/1", shards=ShardServers((), b""))
 
 
 @pytest.mark.parametrize("ending", ["cancel_task", "cancel_tasks", "failure"])
@@ -32,7 +32,7 @@ def test_ended_task_releases_its_rows_and_does_not_run_again(ending):
     async def run_test():
         tasks = WorkerTasks(SimpleNamespace(get_monotonic_time=time.monotonic))
         call = asyncio.create_task(send_request(tasks))
-        while not references:
+        while not (references or call.done()):
             await asyncio.sleep(0)
         if ending == "failure":
             assert await call is MemoryFullError

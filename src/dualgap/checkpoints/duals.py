@@ -8,6 +8,7 @@ its own chain, with a snapshot of that block alone.
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 from itertools import accumulate, pairwise
+from types import MappingProxyType
 from typing import NamedTuple
 
 import msgspec
@@ -17,7 +18,7 @@ from numpy.typing import NDArray
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.codecs import decode_integers, encode_integers
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.compact_duals import AnyDuals
+from dualgap.solver.local.compact_duals import AnyDuals, DualRange
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Digest, compute_digest
@@ -101,8 +102,12 @@ async def read_duals(
     groups: Sequence[DualGroup],
     blocks: Mapping[int, Block] | Sequence[Block],
     timeout: float,
+    initial: Mapping[int, DualRange] = MappingProxyType({}),
 ) -> dict[int, Duals]:
-    """Return the duals of each block of groups by block id. blocks is indexed by block id."""
+    """Return the duals of each block of groups by block id. blocks is indexed by block id.
+
+    initial has the duals of some blocks before their group's chain, which then omits earlier links.
+    """
     links = []
     for group in groups:
         block_ids: dict[int, list[int]] = {}
@@ -124,9 +129,13 @@ async def read_duals(
         for group in groups:
             for block_id in group.block_ids:
                 count = blocks[block_id].reference.row_count
-                duals[block_id] = (
-                    np.zeros(count, np.int64) if group.chain else np.broadcast_to(UNSET_DUAL, count)
-                )
+                if block_id in initial:
+                    array, start, stop = initial[block_id]
+                    duals[block_id] = np.array(array[start:stop], np.int64)
+                elif group.chain:
+                    duals[block_id] = np.zeros(count, np.int64)
+                else:
+                    duals[block_id] = np.broadcast_to(UNSET_DUAL, count)
         for (chunk, block_ids), payload in zip(selected, payloads, strict=True):
             values, bounds = decode_integers(payload), accumulate(chunk.row_counts, initial=0)
             for key, (start, stop) in zip(chunk.block_keys, pairwise(bounds), strict=True):

@@ -49,6 +49,19 @@ class AnnounceLeader(Request[None], frozen=True):
     address: str
 
 
+class TaskProgress(msgspec.Struct, frozen=True, array_like=True):
+    """The state of a worker's task on its own blocks.
+
+    seconds has the time so far of each stage that has started: the preparation, the rows and the
+    sending. row_seconds is the time for all rows at the recent speed, or 0 if that is unknown.
+    """
+
+    attempt_id: AttemptId
+    seconds: tuple[float, ...]
+    fraction: float = 0.0
+    row_seconds: float = 0.0
+
+
 class NodeLoad(msgspec.Struct, frozen=True):
     """has_operation means that an import, an evaluation or an audit uses a worker's cores."""
 
@@ -56,6 +69,7 @@ class NodeLoad(msgspec.Struct, frozen=True):
     is_writable: bool = True
     is_stopping: bool = False
     has_operation: bool = False
+    progress: tuple[TaskProgress, ...] = ()
 
 
 class RunningJobs(msgspec.Struct, frozen=True, array_like=True):

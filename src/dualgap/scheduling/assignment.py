@@ -180,7 +180,10 @@ class BlockAssignment:
         self._balance_targets(is_selected, weights, BALANCE_TOLERANCE)
 
     def divide_blocks(
-        self, block_ids: Collection[int], worker_ids: Collection[str]
+        self,
+        block_ids: Collection[int],
+        worker_ids: Collection[str],
+        max_count: int = MAX_BACKUP_WORKER_COUNT,
     ) -> dict[str, list[int]]:
         """Return equal parts for the workers that have the most copies. No state changes."""
         ids, names = np.array(sorted(block_ids), int), sorted(worker_ids)
@@ -188,7 +191,7 @@ class BlockAssignment:
             return {}
         indices = np.roll([*map(self._get_index, names)], ids[0])  # Varies the order of equals.
         counts = np.bincount(self._copies.take(ids, 1).ravel(), minlength=len(self._worker_indices))
-        indices = indices[np.argsort(-counts[indices], kind="stable")[:MAX_BACKUP_WORKER_COUNT]]
+        indices = indices[np.argsort(-counts[indices], kind="stable")[:max_count]]
         quotas = np.bincount(indices, minlength=len(counts)) * self._costs[ids].sum() / len(indices)
         workers = self._fill_quotas(ids, np.zeros_like(ids), quotas, np.ones(len(ids), bool))
         parts = {

@@ -1,60 +1,92 @@
-"""Decides from the reports of a running attempt which of its workers are late."""
+"""Decides from the reports and the progress of a running attempt which of its tasks are late."""
 
 import math
 import statistics
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from dualgap.membership.heartbeats import TaskProgress
+from dualgap.scheduling.assignment import MAX_BACKUP_WORKER_COUNT
 from dualgap.scheduling.job_slots import OPERATION
+from dualgap.scheduling.progress import StageSeconds, estimate_stages, split_stages
 from dualgap.scheduling.throughput import NOISE_SECONDS
-from dualgap.scheduling.timing import Timing, compute_deadline, count_quorum, extrapolate_seconds
+from dualgap.scheduling.timing import Timing, compute_deadline, count_quorum
 from dualgap.solver.parameters import StepKind
 from dualgap.training.attempt import Attempt
 
-# In multiples of the median time. An interrupted scan or repair must be repeated, so only a worker
-# that would exceed the first is interrupted. Any that exceeds the second gets backup tasks.
-SCAN_LIMIT_FACTOR, BACKUP_FACTOR = 2.0, 1.5
+# An owner is late after this multiple of the median time, whatever its progress.
+LATE_FACTOR = 1.5
+# A backup task is late after this multiple of the others' time. A pass closes after this multiple
+# of the time at which its owners are late.
+TIMEOUT_FACTOR = 2.0
+# Backup tasks also load and number their rows, which multiplies the time that the owner needs.
+BACKUP_COST = 2.0
+# Backup tasks load the servers, so they must be expected to save this fraction of the median time.
+# The second applies before two thirds have reported: on shared cores, the others then speed up.
+MIN_GAIN, MIN_EARLY_GAIN = 0.2, 1.0
+# Forecasts start once this fraction of the owners has reported. One with less than the second
+# fraction of the median work says little about the others' times.
+MIN_REPORTED_FRACTION, MIN_TYPICAL_WORK = 0.1, 0.5
+# Among fewer owners, backup tasks cost a pass more than omitted rows, unless it may end the job.
+MIN_BACKUP_PASS_OWNER_COUNT = 16
 
 
 class Deadlines(NamedTuple):
-    """Pending owners should report by limit_seconds. Those without a report by late_seconds are
-    omitted from a pass, or get backup tasks in a scan."""
+    """Pending owners are late at late_seconds. A pass omits what it lacks at close_seconds."""
 
-    limit_seconds: float = math.inf
     late_seconds: float = math.inf
+    close_seconds: float = math.inf
+
+
+class BackupPlan(NamedTuple):
+    """It is worth dividing the blocks among task_count of worker_ids if their task would end after
+    end_time."""
+
+    worker_ids: list[str]
+    task_count: int
+    end_time: float
 
 
 class AttemptTimes:
     """All times are seconds since the attempt's start.
 
-    An owner's weight, at least 1, is its work relative to the median. owner_count includes the
-    owners without a selected block. job_counts has the number of other jobs and operations of each
-    worker that has had more than the rest, which multiplies its weight.
+    work has each owner's relative to the median. owner_count includes the owners without a selected
+    block. job_counts has the number of other jobs and operations of each worker that has had more
+    than the rest, which multiplies its time.
     """
 
     def __init__(
-        self, attempt: Attempt, timing: Timing, weights: Mapping[str, float], owner_count: int
+        self, attempt: Attempt, timing: Timing, work: Mapping[str, float], owner_count: int
     ) -> None:
         self._attempt, self._timing = attempt, timing
-        self._weights, self._owner_count = weights, owner_count
+        self._work, self._owner_count = work, owner_count
+        parameters, is_large = (
+            attempt.request.parameters,
+            owner_count >= MIN_BACKUP_PASS_OWNER_COUNT,
+        )
+        needs_all_rows = bool(parameters.probes) or parameters.resets_metric
+        # A fixed sigma holds only for the number of owners that it was chosen for.
+        self.allows_backups = attempt.request.phase != "pass" or (
+            (is_large or needs_all_rows) and not parameters.proximal.sigma
+        )
         self.job_counts = Counter[str]()
         self._neighbors: dict[str, set[str]] = {}
         self._owner_seconds: list[float] = []
-        self._sending_seconds: list[float] = []
         self._backup_seconds: list[float] = []
+        self._reported_stages: list[StageSeconds] = []
+        self._typical: StageSeconds | None = None
+        # The last two heartbeats of each owner, and their times.
+        self._progress: dict[str, list[tuple[TaskProgress, float]]] = {}
         self._start_times: dict[str, float] = {}
+        self._backup_work: dict[str, float] = {}
         self._report_times: dict[str, float] = {}
-        self._last_report_time = self._obstruction_time = 0.0
+        self._obstruction_time = 0.0
 
-    @property
-    def is_shared(self) -> bool:
-        return bool(self._neighbors)
-
-    def record_neighbors(self, neighbors: Mapping[str, set[str]]) -> bool:
-        """Note the workers that other jobs use now. Return whether any of that is new."""
+    def record_neighbors(self, neighbors: Mapping[str, set[str]]) -> None:
+        """Note the workers that other jobs use now."""
         if all(ids <= self._neighbors.get(name, set()) for name, ids in neighbors.items()):
-            return False
+            return
         for name, ids in neighbors.items():
             self._neighbors.setdefault(name, set()).update(ids)
         self.job_counts.clear()
@@ -62,19 +94,24 @@ class AttemptTimes:
             # A job on all workers delays them equally. An operation does not.
             if name == OPERATION or not ids >= self._attempt.groups.keys():
                 self.job_counts.update(ids)
-        return True
 
-    def record_start(self, task_id: str, time: float) -> None:
-        self._start_times[task_id] = time
+    def record_start(self, task_id: str, time: float, work: float) -> None:
+        self._start_times[task_id], self._backup_work[task_id] = time, work
+
+    def record_progress(self, owner_id: str, progress: TaskProgress, time: float) -> None:
+        if not (last := self._progress.get(owner_id, [])[-1:]) or last[0][0] is not progress:
+            self._progress[owner_id] = [*last, (progress, time)]
 
     def record_report(self, task_id: str, time: float) -> None:
         if (result := self._attempt.reports.get(task_id)) is None:
             self._backup_seconds.append(time - self._get_start_time(task_id))
         else:
-            phases = result.phase_seconds
-            self._owner_seconds.append(max(time, extrapolate_seconds(result)))
-            self._sending_seconds.append(phases.get("encode", 0.0) + phases.get("push", 0.0))
-        self._report_times[self._attempt.tasks[task_id].worker_id] = self._last_report_time = time
+            stages = split_stages(result)
+            self._owner_seconds.append(max(time, sum(stages)))
+            if (work := self._work[task_id]) >= MIN_TYPICAL_WORK:
+                self._reported_stages.append(stages.multiply_seconds(1 / work))
+                self._typical = None
+        self._report_times[self._attempt.tasks[task_id].worker_id] = time
 
     def record_obstruction(self, time: float) -> None:
         """Workers may be waiting for a server, so none is late before twice this time."""
@@ -82,46 +119,121 @@ class AttemptTimes:
 
     def compute_deadlines(self) -> Deadlines:
         attempt, count = self._attempt, self._owner_count
-        request, round_seconds = attempt.request, self._timing.get_round_seconds()
         pending = [key for key in attempt.pending_tasks if key in attempt.groups]
-        if not pending or count - len(pending) < count_quorum(count):
+        if count - len(pending) < count_quorum(count):
             return Deadlines()
-        weight = max(self._weights[key] * (1 + self.job_counts[key]) for key in pending)
-        median = self._estimate_median(len(pending)) * weight
-        deadline = compute_deadline(median, len(pending), count)
-        limit = max(deadline, SCAN_LIMIT_FACTOR * median + NOISE_SECONDS)
-        if request.phase != "pass":
-            late = max(deadline, BACKUP_FACTOR * median + NOISE_SECONDS)
-        else:
-            is_repair = request.parameters.kind == StepKind.REPAIR
-            limit = max(limit, round_seconds) if is_repair else deadline
-            if request.parameters.probes:  # Backup tasks would evaluate all its rows again.
-                limit = max(limit, BACKUP_FACTOR * median + NOISE_SECONDS)
-            # The pending workers learn the final limit only with the last report of another.
-            late = max(limit, self._last_report_time) + deadline - median
-            late += statistics.median(self._sending_seconds or [0.0])
-            late = max(late, self._timing.get_stall_seconds())
-            # No time limit interrupts the preparation of moved blocks, or an exact Gram matrix.
-            if request.parameters.resets_metric or any(map(attempt.has_moved_blocks, pending)):
-                late *= 2
-        return Deadlines(limit, max(late, 2 * self._obstruction_time))
+        missing = [key for key in attempt.groups if key not in attempt.reports] or [*attempt.groups]
+        weights = (max(1.0, self._work[key]) * (1 + self.job_counts[key]) for key in missing)
+        median = self._estimate_median(len(pending)) * max(weights, default=1.0)
+
+        def compute_late_time(missing_count: int) -> float:
+            deadline = compute_deadline(median, missing_count, count)
+            return max(deadline, LATE_FACTOR * median + NOISE_SECONDS, 2 * self._obstruction_time)
+
+        if not self.allows_backups and attempt.request.parameters.kind != StepKind.REPAIR:
+            deadline = compute_deadline(median, len(pending), count)
+            # The pending workers learn their time limit only with the last report of another.
+            close_time = max(deadline, *self._report_times.values(), 0.0) + deadline - median
+            close_time += typical.sending if (typical := self._get_typical_stages()) else 0.0
+            # No time limit interrupts the preparation of moved blocks.
+            close_time *= 1 + any(map(attempt.has_moved_blocks, pending))
+            stall_time = self._timing.get_stall_seconds()
+            return Deadlines(deadline, max(close_time, stall_time, 2 * self._obstruction_time))
+        missing_count = min(count - 1, len(attempt.groups) - len(attempt.reports))
+        close_time = TIMEOUT_FACTOR * compute_late_time(missing_count)
+        return Deadlines(
+            compute_late_time(len(pending)) if pending else math.inf,
+            max(close_time, self._timing.get_stall_seconds()),
+        )
+
+    def forecast_owners(self, time: float) -> dict[str, float]:
+        """Return the expected time of the report of each pending owner that has sent progress.
+
+        It is the earlier one of two heartbeats, because a short stall looks like a low speed.
+        """
+
+        def estimate_end_time(key: str, progress: TaskProgress, progress_time: float) -> float:
+            assert typical is not None
+            stages = estimate_stages(progress, typical.multiply_seconds(self._work[key]))
+            return max(time, progress_time + sum(stages) - sum(progress.seconds))
+
+        if time <= 2 * self._obstruction_time or not (typical := self._get_typical_stages()):
+            return {}
+        return {
+            key: min(estimate_end_time(key, *sample) for sample in samples)
+            for key, samples in self._progress.items()
+            if key in self._attempt.pending_tasks
+        }
+
+    def estimate_unreported_stages(self) -> dict[str, StageSeconds]:
+        """Return them for the owners without a report that were last seen processing rows."""
+        typical = self._get_typical_stages()
+        return {
+            key: estimate_stages(progress, typical.multiply_seconds(self._work[key]))
+            for key, (*_, (progress, _)) in self._progress.items()
+            if typical and 0 < progress.fraction < 1 and key not in self._attempt.reports
+        }
+
+    def compute_free_times(
+        self, worker_ids: Iterable[str], forecast: Mapping[str, float], time: float
+    ) -> dict[str, float]:
+        """Return when each worker is expected to have finished its tasks."""
+        free_times = {key: forecast.get(key, time) for key in worker_ids}
+        cost = self._estimate_backup_seconds()
+        for task_id, task in self._attempt.pending_tasks.items():
+            if task.worker_id in free_times:
+                free_times[task.worker_id] += cost * self._backup_work.get(task_id, 0.0)
+        return free_times
+
+    def plan_backups(
+        self, work: float, fraction: float, free_times: Mapping[str, float]
+    ) -> BackupPlan:
+        """The attempt cannot end before the median worker, so all earlier ones are candidates.
+
+        fraction is that of the owner's blocks. Each task has fixed costs, so a late backup task
+        mostly moves as a whole.
+        """
+        task_count = max(1, round(fraction * min(MAX_BACKUP_WORKER_COUNT, len(free_times))))
+        ordered, cost = sorted(free_times.values()), work * self._estimate_backup_seconds()
+        median = statistics.median_low(ordered)
+        end_time = min(
+            max(median, time) + cost / count for count, time in enumerate(ordered[:task_count], 1)
+        )
+        worker_ids = [key for key, time in free_times.items() if time <= end_time]
+        has_quorum = len(self._owner_seconds) >= count_quorum(len(self._work))
+        gain = MIN_GAIN if has_quorum else MIN_EARLY_GAIN
+        return BackupPlan(worker_ids, task_count, end_time + gain * median + NOISE_SECONDS)
+
+    def get_work(self, owner_id: str) -> float:
+        return self._work.get(owner_id, 1.0)
 
     def list_late_backups(self, time: float) -> list[str]:
-        """A worker runs its tasks in turn, so a backup task starts after the previous one."""
+        """A worker runs its tasks in turn, and loads them together, so each extends the timeout."""
         attempt = self._attempt
         task_ids = [key for key in attempt.pending_tasks if key not in attempt.groups]
         if len(self._backup_seconds) >= max(1, len(task_ids)):
-            timeout = SCAN_LIMIT_FACTOR * max(self._backup_seconds) + NOISE_SECONDS
+            timeout = TIMEOUT_FACTOR * max(self._backup_seconds) + NOISE_SECONDS
         else:
             timeout = max(self._timing.get_stall_seconds(), self._estimate_median(0))
+        counts = Counter(attempt.tasks[key].worker_id for key in task_ids) + self.job_counts
         return [
             key
             for key in task_ids
             if attempt.tasks[key].worker_id not in attempt.pending_tasks
             and time > 2 * self._obstruction_time
-            and time - self._get_start_time(key)
-            > timeout * (1 + self.job_counts[attempt.tasks[key].worker_id])
+            and time - self._get_start_time(key) > timeout * counts[attempt.tasks[key].worker_id]
         ]
+
+    def _get_typical_stages(self) -> StageSeconds | None:
+        reported = self._reported_stages
+        if self._typical is None and len(reported) >= MIN_REPORTED_FRACTION * len(self._work) > 0:
+            self._typical = StageSeconds(*map(statistics.median, zip(*reported, strict=True)))
+        return self._typical
+
+    def _estimate_backup_seconds(self) -> float:
+        """Return the total time of the backup tasks for the median work."""
+        typical = self._get_typical_stages()
+        return BACKUP_COST * (sum(typical) if typical else self._timing.get_round_seconds())
 
     def _estimate_median(self, pending_count: int) -> float:
         """Return that of the owners that have not failed, or a round's time if most are pending."""

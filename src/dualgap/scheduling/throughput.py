@@ -11,6 +11,8 @@ MIN_SHARE, SLOW_SHARE, MAX_SHARE = 0.05, 0.5, 1.3
 # A speed changes once the delays of consecutive attempts add up to a deadline. A single one counts
 # for at most MAX_DELAY of it, and an attempt within TOLERANCE of the median ends the series.
 MAX_DELAY, TOLERANCE = 0.5, 0.15
+# From this many workers on it counts for half of that: backup tasks then cost each of them little.
+MANY_WORKER_COUNT = 16
 
 
 class AttemptTime(NamedTuple):
@@ -32,6 +34,7 @@ class Throughput:
         self._speeds: dict[str, float] = {}
         self._series: dict[str, list[_Sample]] = {}
         self._loads: dict[str, tuple[int, float]] = {}
+        self._max_delay = MAX_DELAY
 
     def get_speed(self, worker_id: str) -> float:
         return self._speeds.get(worker_id, 1.0)
@@ -58,6 +61,7 @@ class Throughput:
     def record_attempt(self, times: Mapping[str, AttemptTime], deadline_seconds: float) -> None:
         shares = self.compute_shares(times)
         self._speeds.update(shares)
+        self._max_delay = MAX_DELAY / (1 + (len(times) >= MANY_WORKER_COUNT))
         seconds = {
             key: time.fixed_seconds + shares[key] * time.row_seconds + NOISE_SECONDS
             for key, time in times.items()
@@ -75,7 +79,7 @@ class Throughput:
                 self._series.pop(worker_id, None)
 
     def record_missed_attempt(self, worker_id: str, delay: float) -> None:
-        """delay is in deadlines. The worker had no time for even a partial report."""
+        """delay is in deadlines. The worker was not seen to process any row."""
         self._add_sample(worker_id, delay, MIN_SHARE)
 
     def _add_sample(self, worker_id: str, delay: float, speed: float) -> None:
@@ -83,5 +87,5 @@ class Throughput:
         if series and series[-1].delay * delay < 0:
             series.clear()
         series.append(_Sample(delay, speed))
-        if sum(min(MAX_DELAY, abs(item.delay)) for item in series) >= 1:
+        if sum(min(self._max_delay, abs(item.delay)) for item in series) >= 1:
             self.set_speed(worker_id, statistics.median_low(item.speed for item in series))

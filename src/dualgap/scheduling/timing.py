@@ -1,13 +1,10 @@
-"""The round deadline, and the deadline and time limit of an attempt."""
+"""The round deadline, and the deadline of an attempt."""
 
-import math
 import statistics
 from collections import deque
-from collections.abc import Iterable, Mapping
 
 from dualgap.membership.liveness import IDLE_ABSENCE_SECONDS
 from dualgap.scheduling.throughput import NOISE_SECONDS
-from dualgap.training.messages import WorkerResult
 
 MIN_DEADLINE_SECONDS = 1.0
 ROUNDS_PER_DEADLINE = 3
@@ -16,27 +13,11 @@ RELOAD_FRACTION = 0.3 / 0.7
 TRANSFER_TIMEOUT_DEADLINES = 4
 # Omitting rows from a pass, or having others scan them, costs this multiple of their time.
 LATE_ROW_COST = 1.5
-# A pass starts with a time limit of this multiple of the previous one's typical time.
-PASS_LIMIT_FACTOR = 1.2
 
 
 def count_quorum(worker_count: int) -> int:
     """Return two thirds of worker_count. A worker is slow only in comparison with that many."""
     return worker_count - (worker_count + 1) // 3
-
-
-def extrapolate_seconds(result: WorkerResult) -> float:
-    """Return the time that the worker needs for a complete attempt."""
-    factor = 1 / max(result.completed_fraction, 1e-6)
-    return sum(result.phase_seconds.values()) + (factor - 1) * result.phase_seconds["pass"]
-
-
-def list_overdue_workers(reports: Mapping[str, WorkerResult]) -> list[str]:
-    """Return those whose complete attempt would end over a round deadline after the median."""
-    seconds = {key: extrapolate_seconds(report) for key, report in reports.items()}
-    median = statistics.median_low(seconds.values())
-    max_seconds = median + max(MIN_DEADLINE_SECONDS, ROUNDS_PER_DEADLINE * median)
-    return [key for key, value in seconds.items() if value > max_seconds]
 
 
 def compute_deadline(median_seconds: float, pending_count: int, worker_count: int) -> float:
@@ -48,18 +29,6 @@ def compute_deadline(median_seconds: float, pending_count: int, worker_count: in
     return median_seconds * (1 + LATE_ROW_COST * ratio) + NOISE_SECONDS
 
 
-def compute_time_limit(seconds: Iterable[float], worker_count: int) -> float:
-    """Return the time beyond which a worker is an outlier. seconds may omit the slowest workers.
-
-    It grows with the spread of the times, which is large when workers queue for a resource.
-    """
-    ordered, quorum = sorted(seconds), max(1, count_quorum(worker_count))
-    if len(ordered) < quorum:
-        return math.inf
-    lower, upper = ordered[quorum // 2], ordered[quorum - 1]
-    return PASS_LIMIT_FACTOR * upper + 2 * (upper - lower) + NOISE_SECONDS
-
-
 class Timing:
     """The times of one job. Its owner keeps reload_seconds and absence_seconds current."""
 
@@ -69,7 +38,6 @@ class Timing:
         deadline_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
         self._initial_seconds = max(deadline_seconds / ROUNDS_PER_DEADLINE, min_round_seconds)
         self._round_seconds = deque[float](maxlen=5)
-        self._pass_limits = deque[float](maxlen=2)
         self._backoff_factor = 1
 
     def get_round_seconds(self) -> float:
@@ -87,13 +55,6 @@ class Timing:
 
     def get_transfer_timeout(self) -> float:
         return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()
-
-    def predict_pass_limit(self) -> float:
-        return max(self._pass_limits, default=math.inf)
-
-    def record_pass_limit(self, seconds: float) -> None:
-        if seconds < math.inf:
-            self._pass_limits.append(seconds)
 
     def record_round(self, seconds: float) -> None:
         """Clipping keeps a first round that a fault delayed from inflating every timeout."""

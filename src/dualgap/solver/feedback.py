@@ -108,6 +108,18 @@ def create_feedback(block_ids: Iterable[int]) -> Feedback:
     return Feedback({None: tuple(block_ids)}, empty, empty, empty, empty[0])
 
 
+def merge_reports(reports: Sequence[WorkerReport]) -> WorkerReport:
+    """Return what add_reports needs of a group, from complete passes over all its parts."""
+    dense_sums = np.sum([np.frombuffer(item.dense_sums, np.int64) for item in reports], axis=0)
+    frequent_sums = np.sum([decode_singles(item.frequent_sums) for item in reports], axis=0)
+    return msgspec.structs.replace(
+        reports[0],
+        weight_sum=sum(item.weight_sum for item in reports),
+        dense_sums=dense_sums.tobytes(),
+        frequent_sums=encode_singles(frequent_sums),
+    )
+
+
 class FeedbackStep:
     """The feedback of one attempt, from its parameters to its reports. It does not change base."""
 
@@ -128,10 +140,13 @@ class FeedbackStep:
             and state.controller.safeguard.step_fraction == 1
         )
 
-    def create_parameters(self, worker: Hashable) -> StepParameters:
-        """The shifted drifts include the local momentum, in place of the worker's own."""
+    def create_parameters(self, worker: Hashable, is_backup: bool = False) -> StepParameters:
+        """The shifted drifts include the local momentum, in place of the worker's own.
+
+        A backup task for some of the worker's blocks has no momentum of its own.
+        """
         parameters = self._parameters
-        if self._base.is_local or not self._is_enabled:
+        if (self._base.is_local and not is_backup) or not self._is_enabled:
             return parameters
         sparse, dense = np.split(self._shifts[self._rows[worker]], [self._sparse_count])
         drift = decode_vector(parameters.dense.drift) + self._transform @ dense

@@ -115,8 +115,10 @@ class StepParameters(msgspec.Struct, frozen=True):
     With resets_metric, they include it with only the row weights, as the statistics do.
 
     The workers' momenta cancel only if their last changes sum to that of v. If some have left
-    since, the others multiply theirs by change_scale. drift_shifts is empty, or has a float32 for
-    each of SolverState.frequent_features. Reports have a row_sample of sample_fraction of the rows.
+    since, the others multiply theirs by change_scale. It is 0 if another process has made the last
+    change of the rows. Nothing can then cancel the momentum in the drifts, so the pass omits them,
+    unless they are shifted. drift_shifts is empty, or has a float32 for each of
+    SolverState.frequent_features. Reports have a row_sample of sample_fraction of the rows.
 
     probes are the repairs at which reports have probe_sums; see certificate/probes.py.
     """

@@ -34,8 +34,8 @@ class Attempt:
     """groups gives each owner the committed duals of its blocks; no block has two owners.
 
     request has the fields that are equal for all tasks. An owner's task has the id of that worker,
-    and selected_ids restricts it. reports and failures have the replies to these tasks. In a scan,
-    backup tasks may repeat their blocks. wait_seconds preceded the start, while workers loaded.
+    and selected_ids restricts it. reports and failures have the replies to these tasks.
+    Backup tasks may repeat their blocks. wait_seconds preceded the start, while workers loaded.
     """
 
     def __init__(
@@ -59,7 +59,6 @@ class Attempt:
 
     def add_task(self, task: Task) -> str:
         """Return the task's id, which no node has. A task on NO_WORKER is never pending."""
-        assert self.request.phase != "pass", "two workers would both count their fraction of S_j"
         task_id = f"{task.worker_id}/{len(self.tasks)}"
         self.tasks[task_id] = task
         if task.worker_id != NO_WORKER:
@@ -67,10 +66,7 @@ class Attempt:
         return task_id
 
     def accept_report(self, task_id: str, result: WorkerResult) -> bool:
-        """Return False if the report is late, a duplicate, or computed from another state.
-
-        An interrupted scan has staged nothing, so only an evaluation can use its first blocks.
-        """
+        """Return False if the report is late, a duplicate, or computed from another state."""
         if not (self.is_report_current(task_id, result) and self.has_base_duals(task_id, result)):
             return False
         task = self.pending_tasks.pop(task_id)
@@ -81,11 +77,30 @@ class Attempt:
             group = result.staged_group and replace(result.staged_group, worker_id=task.owner_id)
             report = replace(result.report, thread_count=0)
             result = replace(result, staged_group=group, report=report)
-        is_prefix_usable = self.request.is_evaluation and task_id not in self.divided_ids
-        is_usable = self.request.phase == "pass" or result.completed_fraction == 1
-        if is_usable or is_prefix_usable:
+        if result.completed_fraction == 1:
             self._include_result(task_id, result)
         return True
+
+    def close(self) -> None:
+        """In a pass, an owner's backup tasks count only if they have all its blocks.
+
+        Otherwise its own interrupted pass does. That has no complete block, and the fractions of
+        S_j of all blocks, so it cannot be combined with them.
+        """
+        self.pending_tasks.clear()
+        for owner_id in self.groups if self.request.phase == "pass" else ():
+            if self.list_missing_blocks(owner_id):
+                for task_id in self._included_by_owner.pop(owner_id):
+                    del self.included[task_id]
+                if owner_id in self.reports:
+                    self._include_result(owner_id, self.reports[owner_id])
+
+    def list_replacements(self) -> dict[str, list[WorkerResult]]:
+        """Return the included results of backup tasks by owner."""
+        replacements = defaultdict[str, list[WorkerResult]](list)
+        for task_id in sorted(self.included.keys() - self.groups.keys()):
+            replacements[self.tasks[task_id].owner_id].append(self.included[task_id])
+        return dict(replacements)
 
     def is_report_current(self, task_id: str, result: WorkerResult) -> bool:
         expected = self.request.attempt_id, self.request.base
@@ -104,7 +119,7 @@ class Attempt:
         return len({self.tasks[task_id].worker_id for task_id in self.included})
 
     def list_missing_blocks(self, task_id: str) -> list[int]:
-        """Return the blocks of a scan's task that no included result has."""
+        """Return the blocks of a task that no included result has."""
         task = self.tasks[task_id]
         if task_id in self.included and self.included[task_id].completed_fraction == 1:
             return []

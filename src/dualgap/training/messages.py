@@ -116,7 +116,7 @@ class WorkerResult(msgspec.Struct, frozen=True, tag=True):
     """A worker has staged its update on every shard, and its new duals are durable.
 
     starting_states has (state, block ids) for the duals that it started from. staged_group is
-    None if no dual changed. An evaluation and interrupted statistics stage nothing.
+    None if no dual changed. An evaluation stages nothing.
     evaluated_block_ids are the blocks that it completed, in any phase. phase_seconds covers the
     whole task, and its entry "pass" is the time for completed_fraction of the selected rows.
     """
@@ -149,8 +149,7 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     """Leader to worker: run one step on the blocks of groups, starting from their duals.
 
     groups has all blocks that it owns, and selected_block_ids restricts a statistics pass or an
-    evaluation. The worker aims to reply within time_limit_seconds of receiving this, with partial
-    work if necessary. It repeats a failed transfer for up to timeout seconds. A repeated request
+    evaluation. The worker repeats a failed transfer for up to timeout seconds. A repeated request
     gets the same reply.
 
     model_digest identifies the shards' model in the manifest base, unless that is not stored.
@@ -169,7 +168,6 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     groups: tuple[DualGroup, ...]
     selected_block_ids: tuple[int, ...] | None
     phase: Phase
-    time_limit_seconds: float
     timeout: float
     model_digest: Digest | None = None
     parent_id: AttemptId = (0, 0)
@@ -183,10 +181,7 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
 
 
 class RunTask(Request[WorkerResult | TransferFailure], frozen=True):
-    """Leader to worker: scan a late worker's blocks, without keeping them.
-
-    Without blocks, the worker repeats the scan of its own, which its time limit has interrupted.
-    """
+    """Leader to worker: run the step on some of a late owner's blocks, without keeping them."""
 
     attempt: RunAttempt
     blocks: tuple[Block, ...]
@@ -199,10 +194,18 @@ class CancelTask(Request[None], frozen=True):
     task_id: str
 
 
+class LoadDuals(Request[None], frozen=True):
+    """Leader to worker: read the duals that backup tasks have staged for its blocks."""
+
+    plan: Digest
+    groups: tuple[DualGroup, ...]
+
+
 class ReviseAttempt(Request[None], frozen=True):
     """Leader to worker: change a running attempt, unless a larger revision has arrived.
 
-    A RunTask has no time limit.
+    An owner aims to end its pass within time_limit_seconds of its start, with partial work if
+    necessary. A scan and a RunTask have no time limit.
     """
 
     attempt_id: AttemptId

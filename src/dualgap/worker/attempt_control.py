@@ -1,17 +1,22 @@
-"""The parts of a running attempt that the leader may revise: its time limit and its servers."""
+"""A running task's progress, and what the leader may revise: its time limit and its servers."""
 
 import asyncio
 import math
+from bisect import bisect_left
 from collections.abc import Awaitable, Callable, Sequence
+from itertools import pairwise
 from typing import TypeVar
 
 from dualgap.errors import InternalError, UnavailableError
+from dualgap.membership.heartbeats import TaskProgress
 from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.training.messages import ReviseAttempt, RunAttempt
 
 Reply = TypeVar("Reply")
 RETRY_SECONDS = 0.1
 MIN_PASS_FRACTION = 0.2
+# The recent speed is that during this fraction of the time for the rows so far.
+RECENT_FRACTION = 0.25
 
 
 class ShardUnavailableError(UnavailableError):
@@ -21,21 +26,24 @@ class ShardUnavailableError(UnavailableError):
 
 
 class AttemptControl:
-    """Create it when request arrives. Only a clock may be called from another thread.
+    """Create it when request arrives. Only start_rows, its result and end_rows may be called from
+    another thread.
 
     updates are those that the task has staged, which the new server of a shard needs again.
-    addresses has the current one of each shard.
+    addresses has the current one of each shard. is_replaced means that the attempt continues
+    without this task.
     """
 
     def __init__(self, request: RunAttempt, get_time: Callable[[], float]) -> None:
         self.request = request
-        self.is_cancelled = False
+        self.is_cancelled = self.is_replaced = False
         self.updates: Sequence[ShardUpdate] | None = None
         self.addresses = request.shards.list_addresses()
-        limit = request.time_limit_seconds
-        self._state = ReviseAttempt(request.attempt_id, 0, limit, request.shards)
+        self._state = ReviseAttempt(request.attempt_id, 0, math.inf, request.shards)
         self._get_time = get_time
-        self._start_time = get_time()
+        self._stage_times = [get_time()]
+        # A time, and the fraction of the rows that had been started before it.
+        self._samples: list[tuple[float, float]] = []
         self._calls: dict[int, asyncio.Timeout] = {}
 
     def revise_attempt(self, revision: ReviseAttempt) -> None:
@@ -47,22 +55,40 @@ class AttemptControl:
                 if self.addresses[index] != addresses[index] and not call.expired():
                     call.reschedule(0)
 
-    def create_clock(self, reserved_seconds: float) -> Callable[[], float]:
+    def start_rows(
+        self, get_fraction: Callable[[], float], reserved_seconds: float
+    ) -> Callable[[], float]:
         """Return a function for the elapsed fraction of the time of a pass that starts now.
 
         The pass ends reserved_seconds before the time limit, but gets MIN_PASS_FRACTION of the
-        limit.
+        limit. get_fraction returns the fraction of its rows that it has started.
         """
-        start_time = self._get_time()
+        self._stage_times.append(start_time := self._get_time())
+        samples = self._samples = [(start_time, 0.0)]
 
         def get_elapsed_fraction() -> float:
-            limit = self._state.time_limit_seconds
-            seconds = max(
-                MIN_PASS_FRACTION * limit, self._start_time + limit - reserved_seconds - start_time
-            )
-            return math.inf if self.is_cancelled else (self._get_time() - start_time) / seconds
+            time, limit = self._get_time(), self._state.time_limit_seconds
+            if (fraction := get_fraction()) > samples[-1][1]:
+                samples.append((time, fraction))
+            end_time = self._stage_times[0] + limit - reserved_seconds
+            seconds = max(MIN_PASS_FRACTION * limit, end_time - start_time)
+            return math.inf if self.is_cancelled else (time - start_time) / seconds
 
         return get_elapsed_fraction
+
+    def end_rows(self) -> None:
+        self._stage_times.append(self._get_time())
+
+    def get_progress(self) -> TaskProgress:
+        times, samples = [*self._stage_times, self._get_time()], list(self._samples)
+        seconds = tuple(max(0.0, end - start) for start, end in pairwise(times))
+        if len(samples) < 2 or len(seconds) < 2:
+            return TaskProgress(self.request.attempt_id, seconds)
+        end_time, fraction = max(times[2], samples[-1][0]), samples[-1][1]
+        index = bisect_left(samples, (end_time - RECENT_FRACTION * seconds[1],))
+        start_time, start_fraction = samples[max(0, index - 2)]
+        row_seconds = (end_time - start_time) / (fraction - start_fraction)
+        return TaskProgress(self.request.attempt_id, seconds, fraction, row_seconds)
 
     async def call_shard(self, index: int, call: Callable[[str], Awaitable[Reply]]) -> Reply:
         """Repeat call with the shard's current address until it succeeds or the timeout ends."""

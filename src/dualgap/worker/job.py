@@ -1,5 +1,6 @@
 """A worker's part of an attempt: load, pull, solve, and stage the result."""
 
+import asyncio
 import contextlib
 import dataclasses
 from collections.abc import AsyncIterator, Awaitable, Sequence
@@ -18,6 +19,7 @@ from dualgap.solver.exchange.feature_sets import FeatureSet
 from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.solver.local.block_table import StateMismatchError
 from dualgap.solver.local.compact_duals import compact_duals
+from dualgap.solver.local.pass_runner import Clock
 from dualgap.solver.local.worker_solver import FeatureSets, StepInput, StepResult, WorkerSolver
 from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
@@ -59,6 +61,7 @@ class WorkerJob:
         self._selection = Selection([], {})
         self._sending_seconds = 0.0
         self._preparation = TaskSet()
+        self._last_control: AttemptControl | None = None
 
     async def load_blocks(self, request: LoadBlocks) -> int:
         """Return the stored size of the blocks that were not in memory."""
@@ -74,8 +77,12 @@ class WorkerJob:
             await self._prepare_rows(Selection(block_ids, self._blocks))
         return byte_count
 
+    async def load_duals(self, groups: Sequence[DualGroup]) -> None:
+        if all(self._blocks.keys() >= set(group.block_ids) for group in groups):
+            await self._store.load_duals(groups, self._blocks)
+
     def release_results(self) -> None:
-        self._results = {}
+        self._results, self._last_control = {}, None
         self._preparation.cancel_tasks()
 
     async def run_task(
@@ -93,8 +100,13 @@ class WorkerJob:
     async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
         if control.request.phase != "pass" or not self._exchange.is_prefetching(control.request):
             self._preparation.cancel_tasks()
+        self._last_control = control
         try:
             return await self._run_attempt(control, PhaseTimer(self._context.get_monotonic_time))
+        except asyncio.CancelledError:
+            if control.is_replaced and control is self._last_control:
+                self._start_preparation(control, None)
+            raise
         except ShardUnavailableError as error:
             is_internal = isinstance(error.__cause__, InternalError)
             return TransferFailure(str(error), error.address, is_internal_error=is_internal)
@@ -130,8 +142,7 @@ class WorkerJob:
         staged_group, dual_content = None, b""
         with TaskSet() as tasks:
             async with self._run_step(control, step, selected, timer) as result:
-                is_complete = result.completed_count == len(block_ids)
-                has_update = request.phase == "pass" or (is_complete and not request.is_evaluation)
+                has_update = not request.is_evaluation
                 # The duals are the larger transfer, so they leave while the updates are encoded.
                 transfers: list[Awaitable[object]] = []
                 if has_update and (
@@ -143,16 +154,16 @@ class WorkerJob:
                     )
                     transfers.append(tasks.start_task(put))
                 if request.phase == "pass":
-                    result = await store.run_solver(WorkerSolver.encode_updates, result)
+                    result = await store.run_solver(
+                        WorkerSolver.encode_updates, result, lambda: control.is_cancelled
+                    )
             timer.end_phase("encode")
             if has_update:
                 transfers.append(self._exchange.push_updates(control, result.updates))
                 await gather_results(transfers)
                 timer.end_phase("push")
                 self._record_result(request, staged_group, result, timer)
-                if not self._exchange.is_temporary:
-                    preparation = self._prepare_next_pass(control, assigned_ids, result.updates)
-                    self._preparation.start_task(preparation)
+                self._start_preparation(control, result.updates)
         return WorkerResult(
             attempt_id=request.attempt_id,
             base=request.base,
@@ -212,17 +223,25 @@ class WorkerJob:
             self._selection = Selection(block_ids, self._blocks)
         return self._selection
 
+    def _start_preparation(
+        self, control: AttemptControl, updates: Sequence[ShardUpdate] | None
+    ) -> None:
+        if not (self._exchange.is_temporary or control.request.is_evaluation):
+            self._preparation.start_task(self._prepare_next_pass(control, updates))
+
     async def _prepare_next_pass(
-        self, control: AttemptControl, assigned_ids: list[int], updates: Sequence[ShardUpdate]
+        self, control: AttemptControl, updates: Sequence[ShardUpdate] | None
     ) -> None:
         """Assume that the attempt is committed, and that this worker keeps its blocks."""
         request, store, problem = control.request, self._store, self._problem
-        block_ids = [item for item in sorted(assigned_ids) if not self._blocks[item].is_retired]
+        assigned_ids = sorted(chain.from_iterable(group.block_ids for group in request.groups))
+        block_ids = [item for item in assigned_ids if not self._blocks[item].is_retired]
         selected = self._select_blocks(block_ids)
         last_updates = updates if request.phase == "pass" else None
+        scale = 0.0 if request.phase == "pass" and updates is None else 1.0
         if not (block_ids and store.has_blocks(selected)):
             return
-        sets: Sequence[FeatureSet] = [update.features for update in updates if update.features]
+        sets: Sequence[FeatureSet] = [item.features for item in updates or () if item.features]
         # Loads may have changed the sets of a pass. Small ones are not worth a thread switch.
         if not sets or is_large(sets):
             async with store.lock:
@@ -231,7 +250,7 @@ class WorkerJob:
                 sets, _ = await store.run_solver(WorkerSolver.list_feature_sets, problem)
         # A pass with probes often ends the job. A large model would then only delay its commit.
         if not (request.parameters.probes and is_large(sets)):
-            apply_models = partial(self._apply_models, selected, last_updates, 1.0)
+            apply_models = partial(self._apply_models, selected, last_updates, scale)
             prefetch = self._exchange.prefetch_models(control, sets, apply_models)
             await gather_results([prefetch, self._prepare_rows(selected)])
 
@@ -265,6 +284,12 @@ class WorkerJob:
         self, solver: WorkerSolver, control: AttemptControl, step: StepInput, timer: PhaseTimer
     ) -> StepResult | FeatureSets:
         """Return the feature sets instead, unless step has the models for them."""
+
+        def start_rows(reserved_seconds: float) -> Clock:
+            timer.end_phase("decode")
+            solver.threads.progress = 0.0
+            return control.start_rows(lambda: solver.threads.progress, reserved_seconds)
+
         request = control.request
         if self._has_model(request):
             sets = solver.list_feature_sets(self._problem, step)
@@ -272,23 +297,21 @@ class WorkerJob:
                 return sets
         if request.phase != "pass":
             solver.prepare_scan(step)
-            timer.end_phase("decode")
-            clock = control.create_clock(0.0)
             if request.is_evaluation:
-                result = solver.evaluate_blocks(step, clock)
+                result = solver.evaluate_blocks(step, start_rows(0.0))
             else:
-                result = solver.compute_statistics(step, clock, encodes_partial_sums=False)
+                result = solver.compute_statistics(
+                    step, start_rows(0.0), encodes_partial_sums=False
+                )
         else:
             last = self._find_last_result(request)
             solver.prepare_step(step, last)
-            timer.end_phase("decode")
             # The seed depends on no node or job id, so equal assignments give equal models.
             seed = xxhash.xxh32_intdigest(
                 f"{request.round}/{request.groups[0].block_ids[0]}".encode()
             )
-            result = solver.solve_step(
-                step, last, seed, control.create_clock(self._sending_seconds)
-            )
+            result = solver.solve_step(step, last, seed, start_rows(self._sending_seconds))
+        control.end_rows()
         timer.end_phase("pass")
         return result
 

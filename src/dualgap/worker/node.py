@@ -28,6 +28,7 @@ from dualgap.training.messages import (
     CacheBlocks,
     CancelTask,
     LoadBlocks,
+    LoadDuals,
     LoadReport,
     PreloadBlocks,
     ResendUpdate,
@@ -71,6 +72,7 @@ class Worker:
         self._use_time = 0.0
         self._preload_count = 0
         context.router.add_handler(LoadBlocks, self._load_blocks)
+        context.router.add_handler(LoadDuals, self._load_duals)
         context.router.add_handler(PreloadBlocks, self._preload_blocks)
         context.router.add_handler(CacheBlocks, self._cache_blocks)
         context.router.add_handler(RunAttempt, self._run_attempt)
@@ -130,7 +132,8 @@ class Worker:
         with contextlib.suppress(OSError):  # The disk holds only a cache.
             free_byte_count = self._disk.get_free_byte_count()
         has_operation = self._preload_count > 0 or self._operations.is_running()
-        return NodeLoad(free_byte_count, True, self._is_stopping, has_operation)
+        progress = filter(None, (item.tasks.get_progress() for item in self._jobs.states.values()))
+        return NodeLoad(free_byte_count, True, self._is_stopping, has_operation, tuple(progress))
 
     def _get_block_keys(self) -> bytes:
         """Each source is only ever replaced, so the result holds until then."""
@@ -151,6 +154,10 @@ class Worker:
         job = await self._jobs.open_job(request)
         byte_count = await self._link.run_with_current_servers(lambda: job.load_blocks(request))
         return LoadReport(byte_count, get_loop_time() - start_time)
+
+    async def _load_duals(self, request: LoadDuals) -> None:
+        if state := self._jobs.states.get(request.plan):
+            await self._link.run_with_current_servers(partial(state.job.load_duals, request.groups))
 
     async def _preload_blocks(self, request: PreloadBlocks) -> LoadReport:
         start_time = await self._start_load()

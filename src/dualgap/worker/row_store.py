@@ -4,6 +4,7 @@ import asyncio
 import logging
 import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cache
 from itertools import accumulate, pairwise
 from typing import Concatenate, ParamSpec, TypeVar
 
@@ -71,7 +72,7 @@ class RowStore:
         self._packed_blocks: dict[int, PackedBlock] = {}
         self._solver: WorkerSolver | None = None
         self._context, self._blobs, self._shared = context, blobs, shared
-        self._load_lock = asyncio.Lock()
+        self._load_lock, self._dual_lock = asyncio.Lock(), asyncio.Lock()
         self._duals: dict[Digest | None, list[DualArray]] = {}
         shared.stores.append(self)
 
@@ -210,15 +211,33 @@ class RowStore:
 
     async def load_duals(self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]) -> None:
         """Read the duals in the states that groups name, unless they are in memory."""
-        missing = []
+
+        def list_missing_groups() -> list[DualGroup]:
+            missing = []
+            for group in filter(lambda item: item.chain, groups):
+                held = {key for part in self._duals.get(group.state, ()) for key in part.keys}
+                if ids := tuple(item for item in group.block_ids if blocks[item].key not in held):
+                    missing.append(DualGroup(group.worker_id, group.chain, ids))
+            return missing
+
+        if list_missing_groups():
+            async with self._dual_lock:  # An attempt waits for the duals that are being read.
+                if missing := list_missing_groups():
+                    await self._read_duals(missing, blocks)
+
+    async def _read_duals(self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]) -> None:
+        """After backup tasks, an owner lacks only the last link."""
+        parts, initial, list_ranges = [], dict[int, DualRange](), cache(self._list_dual_ranges)
         for group in groups:
-            held = {key for part in self._duals.get(group.state, ()) for key in part.keys}
-            block_ids = tuple(item for item in group.block_ids if blocks[item].key not in held)
-            if group.chain and block_ids:
-                missing.append(DualGroup(group.worker_id, group.chain, block_ids))
-        if not missing:
-            return
-        duals = await read_duals(self._blobs, missing, blocks, READ_TIMEOUT)
+            held = list_ranges(group.chain[-2].digest) if len(group.chain) > 1 else {}
+            known = {
+                item: held[key] for item in group.block_ids if (key := blocks[item].key) in held
+            }
+            others = tuple(item for item in group.block_ids if item not in known)
+            parts += [DualGroup(group.worker_id, group.chain[-1:], tuple(known))] * bool(known)
+            parts += [DualGroup(group.worker_id, group.chain, others)] * bool(others)
+            initial |= known
+        duals = await read_duals(self._blobs, parts, blocks, READ_TIMEOUT, initial)
 
         def merge_blocks(block_ids: Sequence[int]) -> DualArray:
             parts = list(map(duals.pop, block_ids))
@@ -226,8 +245,8 @@ class RowStore:
             starts = [0, *accumulate(map(len, parts))]
             return DualArray([blocks[item].key for item in block_ids], starts, values)
 
-        arrays = await run_blocking(lambda: [merge_blocks(group.block_ids) for group in missing])
-        for group, array in zip(missing, arrays, strict=True):
+        arrays = await run_blocking(lambda: [merge_blocks(group.block_ids) for group in groups])
+        for group, array in zip(groups, arrays, strict=True):
             self.stage_duals(group.state, array)
 
     async def get_duals(
@@ -252,11 +271,7 @@ class RowStore:
         await self.load_duals(groups, blocks)
         ranges: dict[int, DualRange] = {}
         for group in groups:
-            held = {
-                key: (part.values, start, stop)
-                for part in self._duals.get(group.state, ())
-                for key, (start, stop) in zip(part.keys, pairwise(part.starts), strict=True)
-            }
+            held = self._list_dual_ranges(group.state)
             for block in map(blocks.__getitem__, group.block_ids):
                 ranges[block.block_id] = (
                     held[block.key] if group.chain else (unset, 0, block.reference.row_count)
@@ -265,6 +280,13 @@ class RowStore:
 
     def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
         self._duals.setdefault(state, []).append(duals)
+
+    def _list_dual_ranges(self, state: Digest | None) -> dict[int, DualRange]:
+        return {
+            key: (part.values, start, stop)
+            for part in self._duals.get(state, ())
+            for key, (start, stop) in zip(part.keys, pairwise(part.starts), strict=True)
+        }
 
     async def _release_blocks(self, is_released: Callable[[int], bool]) -> None:
         async with self.lock:

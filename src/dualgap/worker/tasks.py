@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from dualgap.errors import UnavailableError
-from dualgap.membership.heartbeats import AttemptId
+from dualgap.membership.heartbeats import AttemptId, TaskProgress
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import start_shared_task
 from dualgap.training.messages import (
@@ -70,7 +70,13 @@ class WorkerTasks:
 
     async def cancel_task(self, request: CancelTask) -> None:
         if request.attempt_id == self.attempt_id:
+            if task := self._tasks.get(request.task_id):
+                task.control.is_replaced = True
             self._discard_task(request.task_id)
+
+    def get_progress(self) -> TaskProgress | None:
+        task = self._tasks.get(self._context.node_id)
+        return task.control.get_progress() if task and not task.reply.done() else None
 
     async def revise_attempt(self, request: ReviseAttempt) -> None:
         unlimited = replace(request, time_limit_seconds=math.inf)

@@ -18,6 +18,7 @@ from dualgap.training.manifest import Manifest
 from dualgap.training.messages import RunAttempt, RunTask
 from dualgap.worker.attempt_control import AttemptControl
 from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
+from tests.simulation.backups import disable_backup_passes
 from tests.simulation.runner import wait_until
 from tests.simulation.violations import Violation
 
@@ -101,7 +102,7 @@ def test_evaluation_follows_a_pass_that_misses_the_target_narrowly(monkeypatch):
 def test_refresh_does_not_wait_for_a_stalled_worker(experiment):
     version = experiment.run_refresh(stall_first_worker)
     assert (version.included_workers, experiment.count_passes()) == (WORKER_COUNT - 1, 1)
-    assert experiment.list_calls(RunTask)
+    assert {item.attempt.phase for item in experiment.list_calls(RunTask)} == {"pass"}
     assert experiment.job.elapsed_seconds < STALL_SECONDS
 
 
@@ -136,16 +137,24 @@ def test_calibration_does_not_replace_the_published_constant_model(monkeypatch):
 
 
 def interrupt_first_worker(experiment, monkeypatch):
-    def create_expired_clock(control, reserved_seconds):
+    def start_expired_rows(control, *arguments):
         request, job = control.request, experiment.states[-1].find_job("refresh")
         is_interrupted = job and (request.task_id, request.phase) == ("worker-0", "pass")
-        return (lambda: 1.0) if is_interrupted else create_clock(control, reserved_seconds)
+        clock = start_rows(control, *arguments)
+        return (lambda: 1.0) if is_interrupted else clock
 
-    create_clock = AttemptControl.create_clock
-    monkeypatch.setattr(AttemptControl, "create_clock", create_expired_clock)
+    start_rows = AttemptControl.start_rows
+    monkeypatch.setattr(AttemptControl, "start_rows", start_expired_rows)
+
+
+def test_backup_tasks_replace_an_interrupted_pass(experiment, monkeypatch):
+    interrupt_first_worker(experiment, monkeypatch)
+    assert experiment.run_refresh(lambda *_: 0).included_workers == WORKER_COUNT - 1
+    assert {item.attempt.phase for item in experiment.list_calls(RunTask)} == {"pass"}
 
 
 def test_changes_of_an_interrupted_pass_count_in_the_bound(experiment, monkeypatch):
+    disable_backup_passes(monkeypatch)
     interrupt_first_worker(experiment, monkeypatch)
     version = experiment.run_refresh(lambda *_: 0)
     calls = experiment.list_attempts("worker-0")
@@ -159,6 +168,7 @@ def test_simulator_detects_probe_sums_that_count_twice(monkeypatch):
         scans = [replace(item, completed_fraction=0.5) for item in evaluation._scan_results]
         return bound_next_dual(evaluation, state, [*results, *scans[:1]])
 
+    disable_backup_passes(monkeypatch)
     bound_next_dual = Evaluation.bound_next_dual
     monkeypatch.setattr(Evaluation, "bound_next_dual", add_blocks_again)
     with pytest.raises(Violation, match="gap"):

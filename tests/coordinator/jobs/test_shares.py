@@ -4,14 +4,12 @@ import asyncio
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
 from dualgap.coordinator.jobs.block_loader import BlockLoader
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.training.messages import CacheBlocks, LoadBlocks, RunAttempt
-from dualgap.worker.attempt_control import AttemptControl
 from dualgap.worker.node import HANDOVER_TIMEOUT
 from tests.coordinator.jobs.test_memory_limits import ENDLESS
 from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
@@ -240,32 +238,19 @@ def test_slow_worker_has_its_small_share_in_the_next_job(experiment, has_new_lea
     assert not experiment.evicted_ids
 
 
-@pytest.mark.parametrize(("slowdown", "keeps_share"), [(2, True), (8, False)])
-def test_statistics_that_would_overrun_a_deadline_move_blocks_before_the_first_pass(
-    experiment, monkeypatch, slowdown, keeps_share
-):
-    def create_limited_control(request, get_time):
-        """A simulated thread runs at once, so a revised time limit would not interrupt it."""
-        if (request.task_id, request.phase) == ("worker-0", "statistics"):
-            request = replace(request, time_limit_seconds=0.5)
-        return AttemptControl(request, get_time)
-
+@pytest.mark.parametrize("slowdown", [2, 8])
+def test_slow_statistics_move_no_block(experiment, slowdown):
     async def run_job():
         for machine in experiment.cluster.list_machines("worker"):
             machine.loop.slowdown_factor = 20  # Three rounds then exceed the minimum deadline.
         experiment.slow_down_worker(lambda _: True, 20 * slowdown)
         await experiment.run_job("first", gap=0.05)
-        statistics, first_pass = experiment.list_counts()[:2]
-        assert statistics == EQUAL_COUNT
-        assert first_pass == EQUAL_COUNT if keeps_share else 0 < first_pass < EQUAL_COUNT / 2
-        assert experiment.block_counts[2].total() == BLOCK_COUNT
-        assert experiment.list_attempts("worker-0")[0][1].completed_fraction < 1
+        assert experiment.list_counts()[:2] == [EQUAL_COUNT, EQUAL_COUNT]
 
-    monkeypatch.setattr("dualgap.worker.tasks.AttemptControl", create_limited_control)
     experiment.simulation.run_scenario(run_job)
 
 
-def test_late_statistics_of_a_warm_start_count_toward_a_smaller_share(experiment):
+def test_first_warm_pass_omits_no_row_of_a_slow_worker_whose_share_then_falls(experiment):
     async def run_jobs():
         simulation = experiment.simulation
         for machine in experiment.cluster.list_machines("worker"):
@@ -277,11 +262,13 @@ def test_late_statistics_of_a_warm_start_count_toward_a_smaller_share(experiment
         experiment.machine.loop.slowdown_factor = 100
         options = JobOptions("second", "first", ("window",), gap=1e-6, warm_start=True)
         await simulation.client.send_change(api.SubmitJob(options))
-        await wait_until(lambda: len(experiment.block_counts) > 3)
+        await wait_until(lambda: len(experiment.block_counts) > 6)
         await simulation.client.send_change(api.CancelJob("second"))
-        statistics, first_pass, second_pass = experiment.list_counts()[:3]
+        statistics, first_pass, *_, fifth_pass = experiment.list_counts()[:6]
         assert min(statistics, first_pass) >= EQUAL_COUNT
-        assert 0 < second_pass < EQUAL_COUNT / 2
+        assert 0 < fifth_pass < EQUAL_COUNT / 2, experiment.list_counts()
+        rounds = experiment.states[-1].list_rounds(experiment.get_job())
+        assert not rounds[1].unevaluated_block_count
 
     experiment.simulation.run_scenario(run_jobs)
 

@@ -7,7 +7,8 @@ import pytest
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from dualgap.training.messages import ResendUpdate, RunAttempt
+from dualgap.training.messages import LoadDuals, ResendUpdate, RunAttempt, RunTask
+from tests.simulation.backups import BACKUP_CONSTANTS
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -73,7 +74,38 @@ def experiment(monkeypatch):
     return Experiment(monkeypatch)
 
 
+def test_others_run_the_pass_of_a_briefly_slow_worker_which_keeps_its_blocks(monkeypatch):
+    experiment = Experiment(monkeypatch, constants=CONSTANTS | BACKUP_CONSTANTS)
+
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=1e-6)
+        assert not any(record.unevaluated_block_count for record in rounds)
+        replies = {request.round: reply for request, reply in experiment.list_attempts("worker-0")}
+        assert 4 not in replies
+        block_ids = replies[3].evaluated_block_ids
+        assert replies[max(replies)].evaluated_block_ids == block_ids
+        groups = {
+            reply.staged_group.state: reply.staged_group.block_ids
+            for _, request, reply in experiment.calls
+            if isinstance(request, RunTask) and request.attempt.round == 4
+        }
+        assert tuple(sorted(sum(groups.values(), ()))) == block_ids
+        load = next(call for _, call, _ in experiment.calls if isinstance(call, LoadDuals))
+        assert {group.state for group in load.groups} == groups.keys()
+
+    experiment.slow_down_worker(lambda round_count: round_count == 3)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids
+
+
 def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experiment):
+    def delay_model(source, target, name):
+        """A simulated thread runs at once, so the time limit must arrive before the pass."""
+        is_model = (target, name) == ("worker-0", "PullModelReply")
+        return 0.15 * (is_model and experiment.states[-1].jobs[-1].round_count == 2)
+
+    experiment.cluster.bus.rules.append(delay_model)
+
     async def run_job():
         await experiment.run_job("job", gap=1e-6)
         attempts = {

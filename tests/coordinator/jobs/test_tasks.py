@@ -4,7 +4,6 @@ The simulator recomputes every model and gap, so a block that counts twice or ne
 """
 
 import asyncio
-import math
 
 import pytest
 
@@ -13,9 +12,9 @@ from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.training.attempt import Attempt
 from dualgap.training.messages import ResendUpdate, RunAttempt, RunTask, WorkerResult
-from dualgap.worker.attempt_control import AttemptControl
 from dualgap.worker.row_store import RowStore
 from tests.coordinator.jobs.test_stragglers import CONSTANTS, WORKER_COUNT, Experiment
+from tests.simulation.backups import BACKUP_CONSTANTS
 from tests.simulation.loop import ProcessLoop
 from tests.simulation.network import LOST
 from tests.simulation.runner import wait_until
@@ -27,10 +26,10 @@ WITHOUT_PROBES = CONSTANTS | {"solver.steps._PROBE_RATIO": 0.0}
 
 
 class TaskExperiment(Experiment):
-    """Runs a job, and then the same job with a fault in its statistics or its last evaluation."""
+    """Runs a job, and then the same job with a fault in one attempt of phase."""
 
     def __init__(self, monkeypatch, phase, seed=0):
-        super().__init__(monkeypatch, seed, constants=WITHOUT_PROBES)
+        super().__init__(monkeypatch, seed, constants=WITHOUT_PROBES | BACKUP_CONSTANTS)
         self.phase = phase
 
     def run_with_rule(self, rule):
@@ -38,7 +37,8 @@ class TaskExperiment(Experiment):
         names = set()
 
         async def run_jobs():
-            round_count = len(await self.run_job("first")) * (self.phase == "evaluation")
+            round_counts = {"statistics": 0, "pass": 2}
+            round_count = round_counts.get(self.phase, len(await self.run_job("first")))
 
             def apply_rule(*message):
                 job = self.states[-1].find_job("second")
@@ -69,7 +69,7 @@ class TaskExperiment(Experiment):
         ]
 
 
-@pytest.fixture(params=["statistics", "evaluation"])
+@pytest.fixture(params=["statistics", "pass", "evaluation"])
 def experiment(monkeypatch, request):
     return TaskExperiment(monkeypatch, request.param)
 
@@ -82,7 +82,10 @@ def test_stalled_worker_costs_less_than_two_rounds_and_keeps_its_blocks(experime
     first, second = experiment.run_with_rule(stall_first_worker)
     round_seconds = first.elapsed_seconds / first.round_count
     assert second.elapsed_seconds < first.elapsed_seconds + 2 * round_seconds
-    assert {record.included_workers for record in experiment.rounds[1:]} <= {0, WORKER_COUNT}
+    counts = [record.included_workers for record in experiment.rounds[1:]]
+    assert counts.count(WORKER_COUNT - 1) == (experiment.phase == "pass")
+    assert set(counts) <= {0, WORKER_COUNT - 1, WORKER_COUNT}
+    assert not any(record.unevaluated_block_count for record in experiment.rounds)
     assert not experiment.evicted_ids
 
 
@@ -139,25 +142,15 @@ def test_owner_finishes_its_blocks_if_no_task_arrives(experiment):
     experiment.run_with_rule(drop_tasks)
 
 
-@pytest.mark.parametrize("has_memory", [True, False])
-def test_interrupted_owner_repeats_its_scan_only_if_no_other_worker_can(
-    experiment, monkeypatch, has_memory
-):
+def test_late_owner_finishes_its_blocks_if_no_other_worker_has_the_memory(experiment, monkeypatch):
     def refuse_task(store):
         raise MemoryFullError("the rows do not fit")
 
-    def interrupt_first_worker(control, reserved_seconds):
-        job, request = experiment.states[-1].find_job("second"), control.request
-        if job and (request.task_id, request.phase) == ("worker-0", experiment.phase):
-            return lambda: math.inf
-        return create_clock(control, reserved_seconds)
-
-    create_clock = AttemptControl.create_clock
-    monkeypatch.setattr(AttemptControl, "create_clock", interrupt_first_worker)
-    if not has_memory:
-        monkeypatch.setattr(RowStore, "create_temporary_store", refuse_task)
-    experiment.run_with_rule(lambda source, _, name: 0.04 * (source == "worker-0"))
-    assert {address == "worker-0" for address, _, _ in experiment.list_tasks()} == {not has_memory}
+    monkeypatch.setattr(RowStore, "create_temporary_store", refuse_task)
+    experiment.run_with_rule(
+        lambda source, _, name: 0.4 * ((source, name) == ("worker-0", "RunAttemptReply"))
+    )
+    assert not experiment.list_tasks()
     assert not experiment.evicted_ids
 
 
@@ -174,9 +167,10 @@ def test_simulator_detects_blocks_that_count_twice(monkeypatch):
         )
 
 
+@pytest.mark.parametrize("phase", ["statistics", "pass"])
 @pytest.mark.parametrize("message", ["RunTask", "SumUpdates"])
-def test_updates_of_tasks_follow_a_shard_that_moves(monkeypatch, message):
-    experiment = TaskExperiment(monkeypatch, "statistics")
+def test_updates_of_tasks_follow_a_shard_that_moves(monkeypatch, message, phase):
+    experiment = TaskExperiment(monkeypatch, phase)
 
     def pause_server(source, target, name):
         if name == message:
@@ -186,7 +180,8 @@ def test_updates_of_tasks_follow_a_shard_that_moves(monkeypatch, message):
     experiment.run_with_rule(pause_server)
     resent_ids = {call.task_id for _, call, _ in experiment.calls if isinstance(call, ResendUpdate)}
     assert resent_ids & {request.attempt.task_id for _, request, _ in experiment.list_tasks()}
-    assert [request.round for request, _ in experiment.list_attempts("worker-1")].count(1) == 1
+    rounds = [request.round for request, _ in experiment.list_attempts("worker-1")]
+    assert rounds.count(1 if phase == "statistics" else 3) == 1
 
 
 def test_pass_closes_near_the_median_worker_without_a_stalled_one(monkeypatch):

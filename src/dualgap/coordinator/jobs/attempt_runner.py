@@ -1,12 +1,9 @@
 """Plans one attempt of a phase, and records its times and failures."""
 
 import asyncio
-import math
 import statistics
 from collections import Counter
 from collections.abc import Collection, Mapping
-
-from msgspec.structs import replace
 
 from dualgap.coordinator.jobs.shard_pool import ShardPool
 from dualgap.coordinator.jobs.task_runner import TaskRunner
@@ -14,24 +11,14 @@ from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import UnavailableError
 from dualgap.runtime.tasks import TaskSet
-from dualgap.scheduling.deadlines import BACKUP_FACTOR, AttemptTimes
-from dualgap.scheduling.timing import (
-    PASS_LIMIT_FACTOR,
-    Timing,
-    compute_time_limit,
-    extrapolate_seconds,
-)
-from dualgap.solver.parameters import StepKind, StepParameters
+from dualgap.scheduling.deadlines import AttemptTimes
+from dualgap.scheduling.timing import Timing
+from dualgap.solver.parameters import StepParameters
 from dualgap.storage.digests import Digest
 from dualgap.training.attempt import NO_WORKER, Attempt, Task
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import Phase, RunAttempt
 
-# If a worker has completed less of a pass, others evaluate its rows without waiting for it.
-# A pass with probes has a longer limit, so there this applies to any worker that it interrupts.
-SLOW_FRACTION = 0.5
-# An evaluation takes about half of a pass, so this part of the limit of a pass is twice its time.
-EVALUATION_LIMIT_FRACTION = 0.75
 OwnedBlocks = Mapping[str, tuple[int, ...]]
 
 
@@ -47,8 +34,8 @@ class AttemptRunner:
         self._feedback = feedback
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
         self._notifications = TaskSet()
-        # The base of the last pass, and its slow workers.
-        self._slow_ids: dict[Digest, list[str]] = {}
+        # The base of the last pass, and the owners without a complete result in it.
+        self._late_ids: dict[Digest, list[str]] = {}
 
     async def run_phase(
         self,
@@ -91,7 +78,6 @@ class AttemptRunner:
             groups=(),
             selected_block_ids=None,
             phase=phase,
-            time_limit_seconds=math.inf,
             timeout=timing.get_transfer_timeout(),
             model_digest=self._shards.model_digest,
             parent_id=self._shards.parent_id,
@@ -103,9 +89,9 @@ class AttemptRunner:
         attempt.wait_seconds = get_time() - wait_start_time
         if phase != "pass":
             self._add_unowned_blocks(attempt, owned_blocks, block_ids)
-        shared_ids = await self._run_tasks(attempt, owned_blocks, costs)
+        times = await self._run_tasks(attempt, owned_blocks, costs)
         self._record_failures(attempt)
-        pool.finish_attempt(attempt, shared_ids)
+        pool.finish_attempt(attempt, times)
         is_incomplete = phase == "statistics" and attempt.has_missing_blocks()
         if is_incomplete or (attempt.tasks and not attempt.included):
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
@@ -128,57 +114,30 @@ class AttemptRunner:
 
     async def _run_tasks(
         self, attempt: Attempt, owned: OwnedBlocks, costs: Mapping[str, float]
-    ) -> Collection[str]:
-        """Return the workers that had more other work than the rest."""
-        pool, timing, request = self._pool, self._timing, attempt.request
+    ) -> AttemptTimes:
+        base, is_evaluation = attempt.request.base, attempt.request.is_evaluation
         work = {
             key: costs[key] * len(attempt.selected_ids.get(key, owned[key])) / len(owned[key])
             for key in attempt.groups
         }
         median = statistics.median_low(work.values() or [1.0])
-        weights = {key: max(1.0, value / median) for key, value in work.items()}
-        # Workers first read the duals of blocks that have moved, so earlier times do not apply.
-        has_moved = any(map(attempt.has_moved_blocks, attempt.groups))
-        is_solve = request.phase == "pass" and request.parameters.kind == StepKind.SOLVE
-        attempt_times = AttemptTimes(attempt, timing, weights, len(owned))
-        attempt_times.record_neighbors(self._term.job_slots.find_neighbors(pool.slot))
-        is_predicted = (is_solve or request.is_evaluation) and not has_moved
-        is_predicted &= not attempt_times.is_shared
-        limit = timing.predict_pass_limit() if is_predicted else math.inf
-        if request.is_evaluation:
-            limit *= EVALUATION_LIMIT_FRACTION
-        elif request.parameters.probes:
-            limit *= BACKUP_FACTOR / PASS_LIMIT_FACTOR
-        requests = {}
-        for key, groups in attempt.groups.items():
-            worker, parameters = pool.workers[key], request.parameters
-            if request.phase == "pass":
-                parameters = self._feedback.create_parameters(worker)
-            requests[key] = replace(
-                request,
-                task_id=key,
-                incarnation=worker.incarnation,
-                parameters=parameters,
-                groups=groups,
-                selected_block_ids=attempt.selected_ids.get(key),
-                time_limit_seconds=limit * weights[key],
-            )
+        work = {key: value / median for key, value in work.items()}
+        times = AttemptTimes(attempt, self._timing, work, len(owned))
         runner = TaskRunner(
-            self._term, pool, self._shards, attempt, owned, attempt_times, self._notifications
+            self._term,
+            self._pool,
+            self._shards,
+            self._feedback,
+            attempt,
+            owned,
+            times,
+            self._notifications,
         )
-        seconds = await runner.run_tasks(requests, self._slow_ids.get(request.base, ()))
-        attempt.deadline_seconds = max(timing.get_deadline_seconds(), 2 * seconds)
-        if request.phase == "pass":
-            fractions = {key: item.completed_fraction for key, item in attempt.reports.items()}
-            min_fraction = 1.0 if request.parameters.probes else SLOW_FRACTION
-            slow_ids = [key for key in attempt.groups if fractions.get(key, 0) < min_fraction]
-            self._slow_ids = {request.base: slow_ids}
-        if is_solve and not attempt_times.is_shared:
-            times = [
-                extrapolate_seconds(item) / weights[key] for key, item in attempt.reports.items()
-            ]
-            timing.record_pass_limit(compute_time_limit(times, len(attempt.groups)))
-        return attempt_times.job_counts
+        seconds = await runner.run_tasks(self._late_ids.get(base, ()) if is_evaluation else ())
+        if attempt.request.phase == "pass":
+            self._late_ids = {base: list(filter(attempt.list_missing_blocks, attempt.groups))}
+        attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * seconds)
+        return times
 
     def _record_failures(self, attempt: Attempt) -> None:
         """Blame a server that many workers cannot reach, and workers that fail alone."""

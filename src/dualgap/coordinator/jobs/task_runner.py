@@ -1,10 +1,10 @@
-"""Calls the tasks of one attempt until it closes. In a scan, others finish late workers' blocks."""
+"""Calls the tasks of one attempt until it closes. Other workers race the late ones."""
 
 import asyncio
 import logging
 import math
 import random
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -17,8 +17,10 @@ from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.deadlines import AttemptTimes, Deadlines
 from dualgap.scheduling.timing import count_quorum
 from dualgap.training.attempt import NO_WORKER, Attempt, Task
+from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import (
     CancelTask,
+    LoadDuals,
     ReviseAttempt,
     RunAttempt,
     RunTask,
@@ -32,6 +34,8 @@ logger = logging.getLogger(__name__)
 REVISION_FRACTION = 0.9
 # Each of the last reports is examined at once, and earlier ones at the next tick.
 MAX_NOTIFYING_COUNT = 16
+# Once this many backup tasks have started, further ones wait for the next tick.
+MAX_STARTED_COUNT = 32
 
 
 class TaskRunner:
@@ -42,62 +46,63 @@ class TaskRunner:
         term: Term,
         pool: WorkerPool,
         shards: ShardPool,
+        feedback: JobFeedback,
         attempt: Attempt,
         owner_ids: Iterable[str],
         times: AttemptTimes,
         notifications: TaskSet,
     ) -> None:
-        self._term, self._pool, self._shards = term, pool, shards
+        self._term, self._pool, self._shards, self._feedback = term, pool, shards, feedback
         self._attempt, self._times, self._notifications = attempt, times, notifications
         self._workers = {key: pool.workers[key] for key in owner_ids}
         self._calls = TaskSet()
         self._call_tasks: dict[str, asyncio.Task[None]] = {}
         # The workers that get no further task, and those of them whose calls have failed.
         self._late_ids, self._failed_ids = {NO_WORKER}, {NO_WORKER}
-        self._repeated_ids: set[str] = set()
+        self._backup_worker_ids: set[str] = set()
+        # The owners for whose blocks a report has arrived since the last update.
+        self._reported_owner_ids: set[str] = set()
         # The last time at which every missing block had a worker that was not late.
-        self._progress_seconds = 0.0
-        # The tasks of a scan that may have missing blocks, and no backup tasks yet.
+        self._progress_seconds, self._check_time = 0.0, -math.inf
+        # The tasks that may have missing blocks, and no backup tasks yet.
         self._open_ids = dict.fromkeys(attempt.tasks)
         request = attempt.request
         self._revision = ReviseAttempt(request.attempt_id, 0, math.inf, request.shards)
         self._start_times = term.context.get_monotonic_time(), term.membership.time
 
-    async def run_tasks(self, requests: Mapping[str, RunAttempt], slow_ids: Iterable[str]) -> float:
+    async def run_tasks(self, late_ids: Iterable[str]) -> float:
         """Return the last finite time at which an owner would have been late, or 0.
 
-        In a scan, the workers of slow_ids are late from the start.
+        The workers of late_ids are late from the start.
         """
-        self._late_ids.update(slow_ids)
-        attempt, pool, late_seconds = self._attempt, self._pool, 0.0
-        limit = max((item.time_limit_seconds for item in requests.values()), default=math.inf)
-        self._revision = replace(self._revision, time_limit_seconds=limit)
+        self._late_ids.update(late_ids)
+        attempt, late_seconds = self._attempt, 0.0
         with self._calls:
             # On shared cores the first workers finish first, which must not look like throughput.
-            order = random.Random(attempt.request.attempt_id[1]).sample(
-                list(requests), len(requests)
-            )
-            for worker_id in order:
-                self._start_call(worker_id, requests[worker_id])
+            generator = random.Random(attempt.request.attempt_id[1])
+            for worker_id in generator.sample(list(attempt.groups), len(attempt.groups)):
+                self._start_call(worker_id, self._create_request(worker_id))
                 await asyncio.sleep(0)
             while True:
                 self._check_workers()
                 deadlines = self._times.compute_deadlines()
                 if deadlines.late_seconds < math.inf:
                     late_seconds = deadlines.late_seconds
-                if attempt.request.phase == "pass":
-                    is_closed = self._is_pass_closed(deadlines)
-                else:
-                    is_closed = not self._update_scan(deadlines)
-                if is_closed:
+                self._update_tasks(deadlines)
+                if self._is_closed(deadlines):
                     break
-                self._revise_attempt(deadlines.limit_seconds)
+                self._revise_attempt(deadlines)
                 timeout = self._term.get_tick_seconds()
-                remaining = deadlines.late_seconds - self._get_elapsed_seconds()
-                await pool.changes.wait_for_notification(
-                    remaining + 0.001 if 0 < remaining < timeout else timeout
-                )
-        attempt.pending_tasks.clear()
+                seconds = self._get_elapsed_seconds()
+                remaining = (time - seconds + 0.001 for time in deadlines if time > seconds)
+                await self._pool.changes.wait_for_notification(min([timeout, *remaining]))
+        for task_id in list(attempt.pending_tasks):
+            self._cancel_task(task_id)
+        attempt.close()
+        for owner_id, results in attempt.list_replacements().items():
+            groups = tuple(filter(None, (result.staged_group for result in results)))
+            if groups and owner_id not in self._failed_ids:
+                self._send_notification(owner_id, LoadDuals(attempt.request.plan, groups))
         return late_seconds
 
     def _get_elapsed_seconds(self) -> float:
@@ -112,12 +117,19 @@ class TaskRunner:
         return seconds > membership.min_absence_seconds
 
     def _check_workers(self) -> None:
-        self._pool.update_workers()
-        if self._times.record_neighbors(self._term.job_slots.find_neighbors(self._pool.slot)):
-            self._lift_time_limit()
-        for task_id, task in list(self._attempt.pending_tasks.items()):
+        time = self._term.membership.time  # It advances once per tick.
+        if time > self._check_time or len(self._failed_ids) > 1:
+            self._check_time = time
+            self._pool.update_workers()
+        self._times.record_neighbors(self._term.job_slots.find_neighbors(self._pool.slot))
+        attempt, seconds = self._attempt, self._get_elapsed_seconds()
+        for task_id, task in list(attempt.pending_tasks.items()):
             if self._pool.workers.get(task.worker_id) is not self._workers[task.worker_id]:
                 self._exclude_failed_task(task_id)
+            elif task_id in attempt.groups:
+                for progress in self._term.membership.members[task_id].load.progress:
+                    if progress.attempt_id == attempt.request.attempt_id:
+                        self._times.record_progress(task_id, progress, seconds)
         if self._shards.has_silent_server():
             self._times.record_obstruction(self._get_elapsed_seconds())
 
@@ -126,81 +138,107 @@ class TaskRunner:
         self._late_ids.add(worker_id := self._attempt.tasks[task_id].worker_id)
         self._failed_ids.add(worker_id)
 
-    def _is_pass_closed(self, deadlines: Deadlines) -> bool:
-        pending_ids = self._attempt.pending_tasks
-        if deadlines.late_seconds == math.inf:
-            return not pending_ids
-        is_late = self._get_elapsed_seconds() >= deadlines.late_seconds
-        return is_late or all(map(self._is_silent, pending_ids))
+    def _is_closed(self, deadlines: Deadlines) -> bool:
+        attempt, seconds = self._attempt, self._get_elapsed_seconds()
+        if not attempt.pending_tasks:
+            return True
+        if attempt.request.phase != "pass":
+            has_failure = len(self._failed_ids) > 1
+            return has_failure and seconds > self._progress_seconds + attempt.request.timeout
+        worker_ids = (task.worker_id for task in attempt.pending_tasks.values())
+        return deadlines.close_seconds < math.inf and (
+            seconds >= deadlines.close_seconds or all(map(self._is_silent, worker_ids))
+        )
 
-    def _update_scan(self, deadlines: Deadlines) -> bool:
-        """Divide the tasks of late workers, and return whether the scan continues."""
+    def _update_tasks(self, deadlines: Deadlines) -> None:
+        """Cancel the tasks that others have finished, and divide those that are late."""
         attempt, seconds = self._attempt, self._get_elapsed_seconds()
         late_tasks = set(self._times.list_late_backups(seconds))
         if seconds > deadlines.late_seconds:
             late_tasks.update(attempt.groups)
         for task_id, task in list(attempt.pending_tasks.items()):
             is_duplicated = task_id in attempt.divided_ids or task_id not in attempt.groups
-            if is_duplicated and not attempt.list_missing_blocks(task_id):
+            is_changed = is_duplicated and task.owner_id in self._reported_owner_ids
+            if is_changed and not attempt.list_missing_blocks(task_id):
                 self._cancel_task(task_id)
             elif task_id in late_tasks or self._is_silent(task.worker_id):
                 self._late_ids.add(task.worker_id)
-        is_blocked = False
+        self._reported_owner_ids.clear()
+        task_count = len(attempt.tasks)
+        forecast, is_blocked = self._times.forecast_owners(seconds), False
         for task_id in list(self._open_ids):
             is_late = attempt.tasks[task_id].worker_id in self._late_ids
             if is_late or task_id not in attempt.pending_tasks:
-                if self._divide_task(task_id):
-                    del self._open_ids[task_id]
-                else:
-                    is_blocked = True
+                is_blocked |= not self._divide_task(task_id, forecast)
+                if len(attempt.tasks) - task_count >= MAX_STARTED_COUNT:
+                    break  # Many may fail at once, and heartbeats must not wait.
+        for owner_id in sorted(forecast, key=forecast.__getitem__, reverse=True):
+            # Loading its backup tasks slows a worker down, which must not start further ones.
+            is_exempt = owner_id in self._late_ids or owner_id in self._backup_worker_ids
+            if owner_id in self._open_ids and not is_exempt:
+                if not self._divide_task(owner_id, forecast, forecast[owner_id]):
+                    break
+                self._late_ids.add(owner_id)
         if not is_blocked:
             self._progress_seconds = seconds
-        has_failure = len(self._failed_ids) > 1
-        is_expired = has_failure and seconds > self._progress_seconds + attempt.request.timeout
-        return bool(attempt.pending_tasks) and not is_expired
 
-    def _divide_task(self, task_id: str) -> bool:
-        """Start backup tasks for its missing blocks. Return False if no worker can run them."""
-        attempt, pool = self._attempt, self._pool
-        if not (block_ids := attempt.list_missing_blocks(task_id)):
-            return True
-        owner_id = attempt.tasks[task_id].owner_id
-        worker_ids = [
-            key
-            for key, worker in self._workers.items()
-            if key not in self._late_ids
-            and pool.workers.get(key) is worker
-            and not self._is_silent(key)
-        ]
-        if worker_ids:
-            for worker_id, ids in pool.scheduler.divide_blocks(block_ids, worker_ids).items():
-                task = Task(worker_id, owner_id, pool.group_index.select_groups(ids))
-                self._start_backup(task, ids)
-        elif owner_id in attempt.reports and owner_id not in self._repeated_ids:
-            self._repeated_ids.add(owner_id)
-            task = attempt.tasks[owner_id]
-            if task_id == owner_id:  # Otherwise it must contain the results of its backup tasks.
-                task = task._replace(selected_ids=tuple(block_ids))
-            self._start_backup(task, ())
-        else:
-            return False
-        logger.info("backup_tasks_started task=%s blocks=%d", task_id, len(block_ids))
-        attempt.divided_ids.add(task_id)
+    def _divide_task(
+        self, task_id: str, forecast: Mapping[str, float], end_time: float = math.inf
+    ) -> bool:
+        """Start backup tasks for its missing blocks. Return False if no workers can run them, or
+        finish them well before end_time."""
+        attempt, pool, times = self._attempt, self._pool, self._times
+        task, seconds = attempt.tasks[task_id], self._get_elapsed_seconds()
+        if block_ids := attempt.list_missing_blocks(task_id):
+            worker_ids = [
+                key
+                for key, worker in self._workers.items()
+                if key != task.worker_id
+                and key not in self._late_ids
+                and pool.workers.get(key) is worker
+                and not self._is_silent(key)
+            ]
+            if not (worker_ids and times.allows_backups):
+                return False
+            owned_ids = attempt.tasks.get(task.owner_id, task).list_blocks()
+            owned_count = sum(1 for _ in owned_ids)
+            block_work = times.get_work(task.owner_id) / owned_count
+            free_times = times.compute_free_times(worker_ids, forecast, seconds)
+            plan = times.plan_backups(
+                block_work * len(block_ids), len(block_ids) / owned_count, free_times
+            )
+            if end_time <= plan.end_time:
+                return False
+            parts = pool.scheduler.divide_blocks(block_ids, plan.worker_ids, plan.task_count)
+            for worker_id, ids in parts.items():
+                backup = Task(worker_id, task.owner_id, pool.group_index.select_groups(ids))
+                self._open_ids[backup_id := attempt.add_task(backup)] = None
+                self._backup_worker_ids.add(worker_id)
+                times.record_start(backup_id, seconds, block_work * len(ids))
+                blocks = pool.table.get_encoded_blocks(ids)
+                self._start_call(backup_id, RunTask(self._create_request(backup_id), blocks))
+            logger.info(
+                "backup_tasks_started task=%s blocks=%d seconds=%.2f expected_seconds=%.2f",
+                *(task_id, len(block_ids), seconds, end_time),
+            )
+            attempt.divided_ids.add(task_id)
+        del self._open_ids[task_id]
         return True
 
-    def _start_backup(self, task: Task, loaded_ids: Sequence[int]) -> None:
-        task_id = self._attempt.add_task(task)
-        request = replace(
-            self._attempt.request,
+    def _create_request(self, task_id: str) -> RunAttempt:
+        request, task = self._attempt.request, self._attempt.tasks[task_id]
+        parameters = request.parameters
+        if request.phase == "pass":
+            parameters = self._feedback.create_parameters(task.owner_id, task_id != task.owner_id)
+        return replace(
+            request,
             task_id=task_id,
             incarnation=self._workers[task.worker_id].incarnation,
+            parameters=parameters,
             shards=self._shards.get_servers(),
             groups=task.groups,
             selected_block_ids=task.selected_ids,
         )
-        self._open_ids[task_id] = None
-        self._times.record_start(task_id, self._get_elapsed_seconds())
-        self._start_call(task_id, RunTask(request, self._pool.table.get_encoded_blocks(loaded_ids)))
 
     def _start_call(self, task_id: str, request: RunAttempt | RunTask) -> None:
         self._call_tasks[task_id] = self._calls.start_task(self._call_worker(task_id, request))
@@ -215,24 +253,21 @@ class TaskRunner:
         address, timeout = self._workers[worker_id].address, self._attempt.request.timeout
         self._notifications.start_task(self._term.context.network.call(address, request, timeout))
 
-    def _revise_attempt(self, limit_seconds: float) -> None:
+    def _revise_attempt(self, deadlines: Deadlines) -> None:
+        """A pass takes the partial work of the late owners if no others can finish their blocks."""
         self._shards.replace_lost_servers()
         sent, servers = self._revision, self._shards.get_servers()
+        limit, seconds = sent.time_limit_seconds, self._get_elapsed_seconds()
+        if self._attempt.request.phase == "pass":
+            late_ids = self._late_ids & self._attempt.pending_tasks.keys()
+            is_blocked = not (self._times.allows_backups and late_ids.isdisjoint(self._open_ids))
+            if is_blocked and deadlines.late_seconds < REVISION_FRACTION * limit:
+                limit = deadlines.late_seconds
         if servers != sent.shards:
-            self._times.record_obstruction(self._get_elapsed_seconds())
-        elif not limit_seconds < REVISION_FRACTION * sent.time_limit_seconds:
+            self._times.record_obstruction(seconds)
+        elif limit == sent.time_limit_seconds:
             return
-        self._send_revision(
-            time_limit_seconds=min(limit_seconds, sent.time_limit_seconds), shards=servers
-        )
-
-    def _lift_time_limit(self) -> None:
-        """It did not allow for the other work that some workers now have."""
-        if self._revision.time_limit_seconds < math.inf:
-            self._send_revision(time_limit_seconds=math.inf)
-
-    def _send_revision(self, **changes: object) -> None:
-        self._revision = replace(self._revision, revision=self._revision.revision + 1, **changes)
+        self._revision = ReviseAttempt(sent.attempt_id, sent.revision + 1, limit, servers)
         tasks = self._attempt.pending_tasks.values()
         for worker_id in dict.fromkeys(task.worker_id for task in tasks):
             self._send_notification(worker_id, self._revision)
@@ -252,7 +287,11 @@ class TaskRunner:
         except DualgapError as error:
             pool.record_error(worker_id, error, is_owner)
         if isinstance(reply, WorkerResult) and attempt.accept_report(task_id, reply):
-            self._times.record_report(task_id, self._get_elapsed_seconds())
+            self._times.record_report(task_id, seconds := self._get_elapsed_seconds())
+            self._reported_owner_ids.add(attempt.tasks[task_id].owner_id)
+            if not is_owner:
+                phases = " ".join(f"{key}={item:.2f}" for key, item in reply.phase_seconds.items())
+                logger.debug("backup_task_ended task=%s seconds=%.2f %s", task_id, seconds, phases)
             self._term.membership.record_sent_bytes(worker_id, reply.sent_byte_count)
             pool.record_success(worker_id)
             if reply.completed_fraction < 1:

@@ -21,15 +21,17 @@ from dualgap.membership.liveness import Member
 from dualgap.runtime.concurrency import Notifier
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.assignment import BALANCE_TOLERANCE, BlockAssignment
+from dualgap.scheduling.deadlines import AttemptTimes
 from dualgap.scheduling.history import find_block_ids
 from dualgap.scheduling.job_slots import JobSlot
+from dualgap.scheduling.progress import split_stages
 from dualgap.scheduling.throughput import MIN_SHARE, SLOW_SHARE, AttemptTime
-from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum, list_overdue_workers
+from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum
 from dualgap.training.attempt import Attempt
 from dualgap.training.block_table import BlockTable
 from dualgap.training.manifest import DualGroup, GroupIndex, Manifest, Plan
 from dualgap.training.memory import MAX_MEMORY_FRACTION, compute_row_capacity
-from dualgap.training.messages import LoadBlocks, WorkerResult
+from dualgap.training.messages import LoadBlocks
 
 logger = logging.getLogger(__name__)
 # Heartbeats continue during a pass, so long rounds do not need longer timeouts than these. A worker
@@ -176,39 +178,36 @@ class WorkerPool:
                 self._evict_worker(worker_id, "it is stopping")
         self._attempt_time, self._attempt_fractions = membership.time, scheduler.get_fractions()
 
-    def finish_attempt(self, attempt: Attempt, shared_ids: Collection[str]) -> None:
+    def finish_attempt(self, attempt: Attempt, attempt_times: AttemptTimes) -> None:
         """Update the shares from a closed attempt. Blocks may start to move."""
-        members, quorum = self._term.membership.members, count_quorum(len(attempt.groups))
+        members, quorum = self._term.membership.members, max(1, count_quorum(len(attempt.groups)))
         deadline_seconds = self._timing.get_deadline_seconds()
         share_sum, times = sum(self.shares.values()), dict[str, AttemptTime]()
-        for worker_id, report in attempt.reports.items():
-            share = share_sum * self._attempt_fractions.get(worker_id, 1.0)
-            selected_ids, groups = attempt.selected_ids.get(worker_id), attempt.groups[worker_id]
-            if not selected_ids or len(selected_ids) == sum(len(item.block_ids) for item in groups):
-                times[worker_id] = _split_seconds(report, share)
-        is_statistics = attempt.request.phase == "statistics"
-        replaced_ids = attempt.divided_ids - attempt.included.keys() if is_statistics else set()
-        # The times of a few blocks give no speed, but backup tasks show which owner was late.
-        missed_ids = replaced_ids
-        if has_speeds := len(times) >= max(1, quorum):
-            missed_ids = attempt.groups.keys() - attempt.reports
+        stages = attempt_times.estimate_unreported_stages()
+        for key, report in attempt.reports.items():
+            # The phase "load" reads the duals of moved blocks, which must not cause more moves.
+            item, load_seconds = split_stages(report), report.phase_seconds["load"]
+            stages[key] = item._replace(preparation=item.preparation - load_seconds)
+        for key, item in stages.items():
+            self._missed_times.pop(key, None)
+            share = max(1e-6, share_sum * self._attempt_fractions.get(key, 1.0))
+            selected_ids, groups = attempt.selected_ids.get(key), attempt.groups[key]
+            if not selected_ids or len(selected_ids) == sum(len(part.block_ids) for part in groups):
+                times[key] = AttemptTime(item.preparation + item.sending, item.rows / share)
+        # The times of a few blocks give no speed.
+        missed_ids = attempt.groups.keys() - stages if len(times) >= quorum else set()
         # The time of a worker with more other work than the rest says nothing about its speed.
-        if not self._term.job_slots.can_measure_speeds(self.slot):
-            shared_ids = attempt.groups
+        can_measure = self._term.job_slots.can_measure_speeds(self.slot)
+        shared_ids = attempt_times.job_counts if can_measure else attempt.groups
         times = {key: time for key, time in times.items() if key not in shared_ids}
-        if len(times) >= max(1, quorum):
+        if len(times) >= quorum:
             self._throughput.record_attempt(times, deadline_seconds)
-            # Rows that the first pass omits cost two rounds, so this awaits no second attempt.
-            for key in list_overdue_workers({key: attempt.reports[key] for key in times}):
-                if key in replaced_ids:
-                    self._throughput.set_speed(key, MIN_SHARE)
         missed_delay = MISSED_ROUNDS * self._timing.get_round_seconds() / deadline_seconds
         for key in filter(self.shares.get, sorted(missed_ids)):
             if key in members and members[key].last_answered_time > self._attempt_time:
                 if key not in shared_ids:
                     self._throughput.record_missed_attempt(key, missed_delay)
-                if has_speeds:
-                    self._missed_times.setdefault(key, self._attempt_time)
+                self._missed_times.setdefault(key, self._attempt_time)
         self._needs_plan = True
         self.update_workers()
 
@@ -440,13 +439,6 @@ class WorkerPool:
                 logger.info("blocks_loaded workers=%d", len(self.workers))
             if self._has_unowned_blocks or not self.scheduler.list_handover_owners():
                 self.changes.notify_waiters()
-
-
-def _split_seconds(report: WorkerResult, share: float) -> AttemptTime:
-    """The phase "load" reads the duals of moved blocks, which must not cause more moves."""
-    phases = report.phase_seconds
-    fixed_seconds = sum(phases.values()) - phases["pass"] - phases["load"]
-    return AttemptTime(fixed_seconds, phases["pass"] / max(1e-6, share * report.completed_fraction))
 
 
 def _prefer_workers(

@@ -16,10 +16,13 @@ Result = TypeVar("Result")
 
 
 class Threads:
-    """The calling thread is one of count threads, so a count of 1 starts none."""
+    """The calling thread is one of count threads, so a count of 1 starts none.
+
+    progress is the fraction of its rows that the running pass or scan has started.
+    """
 
     def __init__(self, count: int = 1) -> None:
-        self.count = count
+        self.count, self.progress = count, 0.0
         self._executor = create_thread_pool(max(1, count - 1), "solver")
 
     def map_items(self, function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:

@@ -43,8 +43,6 @@ from dualgap.solver.problem import Problem
 
 # A kernel call processes a group of whole blocks.
 _MIN_GROUP_ROWS = 4096
-# A scan that lags its clock by this much will not finish in time, so others take over at once.
-_MAX_LAG = 0.2
 NO_WEIGHTS = ScanWeights()
 
 
@@ -211,8 +209,9 @@ class BlockScanner:
             tiles = list_tiles(self.table.first_rows)
             offsets = tiles.searchsorted(np.array(self._starts) << TILE_SHIFT).tolist()
             for group, start in enumerate(self._starts[:-1]):
-                if group and clock() >= min(1, group / (len(self._starts) - 1) + _MAX_LAG):
+                if group and clock() >= 1:
                     return
+                self._space.threads.progress = (group + 1) / (len(self._starts) - 1)
                 sign = -1.0 if self._selection[start].is_retired else 1.0
                 yield start, (Visits(tiles[offsets[group] : offsets[group + 1]]), sign)
 

@@ -1,6 +1,6 @@
 """The records of a FeatureSpace, between the shards' models and the worker's updates."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -143,6 +143,8 @@ class LocalModel:
             model, features = models[shard], self._shards[shard]
             assert model is not None and model.drifts is not None
             drifts = model.drifts.convert_large()
+            if model.proximal.local_momentum and not change_scale:
+                drifts = narrow_integers(np.zeros(len(drifts.small), np.int64))
             values = _ShardValues(model.proximal, model.scales, model.weights, drifts)
             if last_updates and model.proximal.local_momentum:
                 changes = _decode_last_changes(problem, last_updates[shard], features)
@@ -213,11 +215,13 @@ class LocalModel:
         sums[1, listed.indices] = np.minimum(1.0, square_sums / totals)
         return encode_singles(sums)
 
-    def encode_updates(self) -> list[ShardUpdate]:
+    def encode_updates(self, is_cancelled: Callable[[], bool]) -> list[ShardUpdate]:
         """Encode the changes of the records since apply_models."""
         (words, limb), slot_sums = self._merge_changes(), self.records.slot_sums
 
         def encode_update(index: int) -> ShardUpdate:
+            if is_cancelled():
+                return ShardUpdate(b"")
             shard = self._shards[index]
             binary = _gather_limb(words, limb, shard.list_ranks())
             valued = [

@@ -164,7 +164,7 @@ class PassRunner:
                 fraction, before = tile_count / len(visits.tiles), self.progress
                 if is_first_visit:
                     elapsed += _LAG_FACTOR * max(0.0, elapsed - fraction)
-                    self.progress = fraction
+                    self.progress = self._threads.progress = fraction
                 seed = int(self._generator.integers(1, 2**62)) if is_shuffled else 0
                 progress = Progress(before, self.progress - before, 0.0, 0.0)
                 yield Call(part, progress, is_first_visit, seed)

@@ -278,9 +278,11 @@ class WorkerSolver:
         )
         return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
 
-    def encode_updates(self, result: StepResult) -> StepResult:
-        """Complete the result of the solve_step that has just ended."""
-        return replace(result, updates=self._model.encode_updates())
+    def encode_updates(
+        self, result: StepResult, is_cancelled: Callable[[], bool] = lambda: False
+    ) -> StepResult:
+        """Complete the result of the solve_step that has just ended, unless it is cancelled."""
+        return replace(result, updates=self._model.encode_updates(is_cancelled))
 
     def _choose_scan_solver(self, step: StepInput) -> "WorkerSolver":
         """Statistics have sums for all features of a space, so a few blocks get their own."""
