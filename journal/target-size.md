@@ -69,3 +69,11 @@ What it showed, in the order of the time that each cost:
 
 A worker peaked at 32.9 GB of resident memory including mapped rows, and a server at 2.4 GB. No process ran out of memory.
 Wrong guess: the proxy's estimate of 63 s for a refresh counted only the median worker's cores. The tail alone was longer.
+
+## Questions for run 2
+
+Stripes, feature sets, shard format 5, the certificate from one pass and backup tasks that take steps have replaced most of what run 1 measured. Locally, none of them meets the target's sums or links.
+
+1. Does one pass certify a refresh, although the frequent columns' term starts 70 times higher than in any local test?
+2. Do backup tasks end near the median, with 1,024 shards and real transfers?
+3. Do 48 workers hold the job after a preemption, and does the audit fit in 32 GB?
