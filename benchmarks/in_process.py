@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from dualgap.rows.packed.dictionary import create_dictionary
@@ -109,6 +110,7 @@ class InProcessJob:
         ]
         self.packed_blocks = dict(packed_blocks or pack_blocks(blocks, self._threads))
         self._last_results: dict[int, StepResult] = {}
+        self._replaced_workers: Collection[int] = ()
         self._round_count = 0
         self._hosted: dict[int, HostedState] = {}
         self._exchanges = defaultdict[tuple[int, int], DirectExchange](DirectExchange)
@@ -169,8 +171,12 @@ class InProcessJob:
         absent: Collection[int] = (),
         slow: Collection[int] = (),
         clocks: Mapping[int, Clock] | None = None,
+        replaced: Collection[int] = (),
     ) -> Round:
-        """Commit one round, unless its base is certified without it. Slow workers have no time."""
+        """Commit one round, unless its base is certified without it. Slow workers have no time.
+
+        One backup task runs the blocks of each worker of replaced.
+        """
         problem, base, self.certified = self.problem, self.head, None
         sizes = [(worker, item.report.row_count) for worker, item in self._last_results.items()]
         workers = {worker for worker, keys in enumerate(self.assignment) if keys}
@@ -183,7 +189,15 @@ class InProcessJob:
         feedback = FeedbackStep(
             problem, base.state, parameters, self.feedback.assign_blocks(groups)
         )
-        steps = {key: self.create_input(key, feedback.create_parameters(key)) for key in groups}
+        steps = {
+            key: self.create_input(key, feedback.create_parameters(key, key in replaced))
+            for key in groups
+        }
+        for key in (*replaced, *self._replaced_workers):
+            self._last_results.pop(key, None)
+            plain = msgspec.structs.replace(steps[key].parameters, change_scale=0.0)
+            steps[key] = steps[key]._replace(parameters=plain)
+        self._replaced_workers = () if parameters.is_statistics else replaced
         all_steps = {key: step for key, step in steps.items() if step.selection}
         steps = {key: step for key, step in all_steps.items() if key not in absent}
 
@@ -292,7 +306,9 @@ class InProcessJob:
         """Pull the head's model for the worker's current feature sets."""
         sets, is_temporary = self.solvers[worker].list_feature_sets(step.problem, step)
         models = [
-            self._exchanges[worker, index].pull_model(shard, sets[index], is_temporary)
+            self._exchanges[worker, index].pull_model(
+                shard, sets[index], is_temporary, not step.parameters.change_scale
+            )
             for index, shard in enumerate(self._host_shards())
         ]
         return step._replace(models=models)
@@ -356,6 +372,8 @@ class InProcessJob:
         shards = self._threads.map_items(apply_step, range(len(transitions)))
         state = complete_step(problem, decision, [shard.summary for shard in shards])
         self.feedback = replace(feedback, slope_terms=[shard.slope_terms for shard in shards])
+        if self._replaced_workers:
+            self.feedback = replace(self.feedback, is_local=False)
         self._last_results = {} if parameters.is_statistics else dict(results)
         if state.is_model:
             duals = {key: values for key, values in duals.items() if key not in self._retired}

@@ -29,7 +29,7 @@ def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count):
     attempt = {str(index): slowdown for index, slowdown in enumerate(slowdowns)}
     first_shares, shares = (
         [*record_attempts(*[attempt] * count, seconds=(1, 2.3)).compute_shares(attempt).values()]
-        for count in (2, 16)
+        for count in (4, 16)
     )
     assert first_shares == [MIN_SHARE] * slow_count + [1] * (worker_count - slow_count)
     times = (slowdowns * (1 + 2.3 * np.array(shares) / np.mean(shares)))[slow_count:]

@@ -40,6 +40,22 @@ def test_fault_pattern_costs_few_rounds(pattern_name, max_extra_count):
     assert count_click_rounds(pattern_name) <= count_click_rounds("Undisturbed") + max_extra_count
 
 
+def test_backup_tasks_for_other_workers_in_each_pass_cost_at_most_one_round(monkeypatch):
+    """With few frequent features, most drifts are not shifted."""
+
+    def count_rounds(replaced_count):
+        job = create_case_job(CASES[0], generate_click_rows(), 8, shard_count=SHARD_COUNT)
+        rounds = (
+            job.run_round(replaced=[(3 * index + item) % 8 for item in range(replaced_count)])
+            for index in range(60)
+        )
+        return next(index for index, item in enumerate(rounds) if item.is_certified)
+
+    monkeypatch.setattr(frequent_columns, "FREQUENT_COUNT", 48)
+    monkeypatch.setattr("dualgap.solver.controller.rules._MAX_PASS_COUNT", 1)
+    assert count_rounds(2) <= count_rounds(0) + 1
+
+
 def test_interrupting_the_same_workers_costs_less_than_waiting_for_them():
     max_round_count = fault_table.SLOWDOWN * count_click_rounds("Undisturbed")
     assert count_click_rounds("Same speeds") < max_round_count

@@ -141,6 +141,8 @@ class AttemptTimes:
             return Deadlines(deadline, max(close_time, stall_time, 2 * self._obstruction_time))
         missing_count = min(count - 1, len(attempt.groups) - len(attempt.reports))
         close_time = TIMEOUT_FACTOR * compute_late_time(missing_count)
+        if self._backup_seconds:  # Closing would also discard the finished ones.
+            close_time = max(close_time, max(self._report_times.values()) + median)
         return Deadlines(
             compute_late_time(len(pending)) if pending else math.inf,
             max(close_time, self._timing.get_stall_seconds()),

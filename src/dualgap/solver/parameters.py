@@ -116,9 +116,9 @@ class StepParameters(msgspec.Struct, frozen=True):
 
     The workers' momenta cancel only if their last changes sum to that of v. If some have left
     since, the others multiply theirs by change_scale. It is 0 if another process has made the last
-    change of the rows. Nothing can then cancel the momentum in the drifts, so the pass omits them,
-    unless they are shifted. drift_shifts is empty, or has a float32 for each of
-    SolverState.frequent_features. Reports have a row_sample of sample_fraction of the rows.
+    change of the rows. Nothing can then cancel the momentum in the drifts, so the pass uses plain
+    ones, unless they are shifted. drift_shifts is empty, or has a float32 for each of
+    SolverState.frequent_features.
 
     probes are the repairs at which reports have probe_sums; see certificate/probes.py.
     """

@@ -251,7 +251,7 @@ class WorkerJob:
         # A pass with probes often ends the job. A large model would then only delay its commit.
         if not (request.parameters.probes and is_large(sets)):
             apply_models = partial(self._apply_models, selected, last_updates, scale)
-            prefetch = self._exchange.prefetch_models(control, sets, apply_models)
+            prefetch = self._exchange.prefetch_models(control, sets, apply_models, not scale)
             await gather_results([prefetch, self._prepare_rows(selected)])
 
     async def _prepare_rows(self, selected: Selection) -> None:

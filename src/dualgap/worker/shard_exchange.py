@@ -91,7 +91,13 @@ class ShardExchange:
                 call = PullBase(request.attempt_id, request.name_shard(index), query)
                 return await self._context.network.call(address, call, request.timeout)
 
-            model = await self._pull_model(send_query, sets[index], known[index], is_temporary)
+            model = await self._pull_model(
+                send_query,
+                sets[index],
+                known[index],
+                is_temporary,
+                not request.parameters.change_scale,
+            )
             assert model is not None
             return model
 
@@ -115,7 +121,11 @@ class ShardExchange:
         return models
 
     async def prefetch_models(
-        self, control: AttemptControl, sets: Sequence[FeatureSet], apply_models: ApplyModels
+        self,
+        control: AttemptControl,
+        sets: Sequence[FeatureSet],
+        apply_models: ApplyModels,
+        needs_plain_drifts: bool,
     ) -> None:
         """Pull and apply the model that follows from an attempt, while the leader commits it.
 
@@ -128,7 +138,9 @@ class ShardExchange:
                 return await self._context.network.call(addresses[index], call, timeout)
 
             with suppress(DualgapError):
-                return await self._pull_model(send_query, sets[index], known, False)
+                return await self._pull_model(
+                    send_query, sets[index], known, False, needs_plain_drifts
+                )
             return None
 
         request, addresses, timeout = control.request, control.addresses, control.request.timeout
@@ -175,6 +187,7 @@ class ShardExchange:
         features: FeatureSet,
         known: SelectedModel | None,
         is_temporary: bool,
+        needs_plain_drifts: bool,
     ) -> SelectedModel | None:
         async def send_pull() -> ModelSelection | None:
             self._traffic["feature_set_bytes"] += pull.query.features.count_bytes()
@@ -183,12 +196,18 @@ class ShardExchange:
         is_long = features.feature_count > MAX_INLINE_FEATURE_COUNT
         is_changed = known is not None and known.features.digest != features.digest
         pull = await run_blocking_if(
-            is_long and is_changed, ModelPull, features, known, is_temporary
+            is_long and is_changed,
+            ModelPull,
+            features,
+            known,
+            is_temporary,
+            False,
+            needs_plain_drifts,
         )
         try:
             reply = await send_pull()
         except UnknownFeatureSetError:
-            pull = ModelPull(features, known, is_temporary, sends_positions=True)
+            pull = ModelPull(features, known, is_temporary, True, needs_plain_drifts)
             reply = await send_pull()
         if reply is None:
             return None
@@ -197,7 +216,9 @@ class ShardExchange:
             return await run_blocking_if(is_long, pull.decode_reply, reply)
         except ChecksumError:
             logger.exception("model_changes_discarded")
-            return await self._pull_model(send_query, features, None, is_temporary)
+            return await self._pull_model(
+                send_query, features, None, is_temporary, needs_plain_drifts
+            )
 
 
 def is_large(sets: Sequence[FeatureSet]) -> bool:

@@ -15,10 +15,14 @@ class DirectExchange:
         self._known: tuple[SelectedModel, AnnouncedSet] | None = None
 
     def pull_model(
-        self, shard: HostedState, features: FeatureSet, is_temporary: bool = False
+        self,
+        shard: HostedState,
+        features: FeatureSet,
+        is_temporary: bool = False,
+        needs_plain_drifts: bool = False,
     ) -> SelectedModel:
         known, announced = self._known if self._known and not is_temporary else (None, None)
-        pull = ModelPull(features, known, is_temporary)
+        pull = ModelPull(features, known, is_temporary, False, needs_plain_drifts)
         if (announcement := pull.query.features).added or announced is None:
             announced = AnnouncedSet(announcement, announced if announcement.parent else None)
         model = pull.decode_reply(shard.source.select_model(pull.query, announced))

@@ -4,6 +4,7 @@ import threading
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.exchange.narrow_integers import SelectableIntegers
@@ -29,6 +30,7 @@ from dualgap.solver.local.numbering import find_feature_ranks, list_features
 from dualgap.solver.method.model_payloads import ShardColumns
 from dualgap.solver.parameters import ProximalParameters
 from dualgap.solver.shard.state import COLUMNS_PART, MODEL_PART, ShardState
+from dualgap.solver.shard.transition import compute_plain_drifts
 from dualgap.solver.shard.updates import DualSum, StatisticsSum, UpdateSum
 from dualgap.storage.digests import compute_digest
 
@@ -71,16 +73,28 @@ class ModelSource:
         self._ancestors: dict[object, _Model] = {item.key: item for item in ancestors}
         self._hashes = np.append(hash_weights(state.weights), np.uint8(0))
         self._changes: dict[object, _Arrays] = {}
+        self._state, self._plain_drifts = state, list[SelectableIntegers]()
         self._lock = threading.Lock()
         self.columns = columns.index
 
     def count_work(self, query: ModelQuery, features: AnnouncedSet) -> int:
         """Return the number of features and columns that select_model has to process."""
         is_first = query.known in self._ancestors and query.known not in self._changes
+        is_first |= query.needs_plain_drifts and not self._plain_drifts
         return features.feature_count + is_first * self.columns.numbering.feature_count
 
     def select_model(self, query: ModelQuery, features: AnnouncedSet) -> ModelSelection:
         """features is the set that query names."""
+        selection = self._select_arrays(query, features)
+        if not (query.needs_plain_drifts and selection.proximal.local_momentum):
+            return selection
+        with self._lock:
+            if not self._plain_drifts:
+                self._plain_drifts.append(SelectableIntegers(compute_plain_drifts(self._state)))
+        drifts = self._plain_drifts[0].select_values(features.find_ranks(self.columns))
+        return replace(selection, plain_drifts=drifts.encode_values())
+
+    def _select_arrays(self, query: ModelQuery, features: AnnouncedSet) -> ModelSelection:
         (key, proximal, columns, weights), drifts = self._model, self._drifts
         is_known, codes, additions = query.known == key, columns.selectable_codes, None
         if is_known and not query.features.parent:

@@ -5,7 +5,7 @@ column has 0 for both and for its scale code. Each array is an encoded NarrowInt
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import msgspec
@@ -56,11 +56,13 @@ class ChecksumError(ValueError):
 class ModelQuery(msgspec.Struct, frozen=True, array_like=True):
     """The worker has the known model for features.parent, or without a parent for features.
 
-    A temporary set serves one scan, so it gets no drifts.
+    A temporary set serves one scan, so it gets no drifts. A pass with a change_scale of 0
+    needs_plain_drifts, which lack the momentum.
     """
 
     features: Announcement
     known: ModelKey | None = None
+    needs_plain_drifts: bool = False
 
 
 class _Arrays(NamedTuple):
@@ -98,10 +100,12 @@ class ModelSelection(msgspec.Struct, frozen=True, array_like=True):
     values: SelectedValues | None
     changes: SelectedValues | None = None
     checksum: Digest = ""
+    plain_drifts: bytes = b""
 
     def count_bytes(self) -> int:
         parts = filter(None, (self.values, self.changes))
-        return sum(len(item.weights) + len(item.drifts) + len(item.scales) for item in parts)
+        sizes = (len(item.weights) + len(item.drifts) + len(item.scales) for item in parts)
+        return sum(sizes) + len(self.plain_drifts)
 
 
 @dataclass(frozen=True, eq=False)
@@ -114,6 +118,7 @@ class SelectedModel:
     scales: NarrowIntegers
     weights: NarrowIntegers
     drifts: NarrowIntegers | None
+    plain_drifts: NarrowIntegers | None = None
 
     def compute_weights(self) -> Floats:
         return compute_weights(self.proximal, self.scales, self.weights)
@@ -131,6 +136,7 @@ class ModelPull:
         known: SelectedModel | None,
         is_temporary: bool = False,
         sends_positions: bool = False,
+        needs_plain_drifts: bool = False,
     ) -> None:
         self._features, self._change = features, None
         announcement = features.announce_positions(is_temporary)
@@ -144,9 +150,17 @@ class ModelPull:
                 known = None
         else:
             known = None
-        self._known, self.query = known, ModelQuery(announcement, known.key if known else None)
+        self._known = known
+        self.query = ModelQuery(announcement, known.key if known else None, needs_plain_drifts)
 
     def decode_reply(self, reply: ModelSelection) -> SelectedModel:
+        model = self._decode_arrays(reply)
+        if not reply.plain_drifts:
+            return model
+        drifts = decode_narrow_integers(reply.plain_drifts, self._features.feature_count)
+        return replace(model, plain_drifts=drifts.convert_large(is_stored=True))
+
+    def _decode_arrays(self, reply: ModelSelection) -> SelectedModel:
         if self._known and self._known.key == reply.key and not self._change:
             return self._known
         if reply.changes is not None:

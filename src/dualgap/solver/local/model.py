@@ -142,10 +142,15 @@ class LocalModel:
         def apply_model(shard: int) -> bool:
             model, features = models[shard], self._shards[shard]
             assert model is not None and model.drifts is not None
-            drifts = model.drifts.convert_large()
+            drifts = model.drifts
             if model.proximal.local_momentum and not change_scale:
-                drifts = narrow_integers(np.zeros(len(drifts.small), np.int64))
-            values = _ShardValues(model.proximal, model.scales, model.weights, drifts)
+                # Without plain drifts, omitting them costs less than a momentum that remains.
+                drifts = model.plain_drifts or narrow_integers(
+                    np.zeros(len(drifts.small), np.int64)
+                )
+            values = _ShardValues(
+                model.proximal, model.scales, model.weights, drifts.convert_large()
+            )
             if last_updates and model.proximal.local_momentum:
                 changes = _decode_last_changes(problem, last_updates[shard], features)
                 changes *= change_scale * problem.scales.dual_unit

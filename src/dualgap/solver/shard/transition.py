@@ -19,6 +19,7 @@ from dualgap.solver.method.frequent_columns import (
 )
 from dualgap.solver.method.model_payloads import ShardModel, create_columns, quantize_weights
 from dualgap.solver.parameters import (
+    AnchorRule,
     FrequentColumns,
     PendingSlopes,
     ProximalParameters,
@@ -133,6 +134,14 @@ class ShardTransition:
         features, layout = decode_features(content), self._sums.problem.layout
         is_own = layout.find_shards(features) == self._base.index
         return self._columns.positions.searchsorted(layout.find_positions(features[is_own])), is_own
+
+
+def compute_plain_drifts(state: ShardState) -> Integers:
+    """Return the grid indices of the drifts without the momentum of the last change of v."""
+    aggregate, proximals = state.sums.compute_dual_aggregate(), (state.model.proximal,) * 2
+    columns = StepColumns(state.columns.scales, state.weights, state.anchor, aggregate, aggregate)
+    shift = ColumnValues(np.zeros(0, np.int64), np.frombuffer(_NO_SHIFT.sparse))
+    return step_shard(columns, state.weights, proximals, AnchorRule(), shift, False, 0.0)[1]
 
 
 def add_updates(
