@@ -21,6 +21,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Replaced by row-pass.md |
 | [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | The bytes are current. Its first table says which parts of the engine differ or are not built |
 | [row-pass.md](row-pass.md) | The decoder, the pass and ranked copies as built, and their roofline | Current |
+| [page-walks.md](page-walks.md) | Why random accesses miss their roofline in virtual machines: prefetch schemes, buckets and reused pages | Current |
 | [compile-time.md](compile-time.md) | The first start's compilation: subroutines and parallel processes | Current |
 | [feature-space.md](feature-space.md) | Numberings, records, scans, `audit` and `evaluate --dataset` as built, and their roofline | Current |
 | [worker-cache.md](worker-cache.md) | Cache files, admission, compact duals and streamed rows as built | Current |

@@ -5,7 +5,7 @@ differ from it, and what each change gained. [row-pass.md](row-pass.md) has the 
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#one-worker) has the figures against 0.3.0, on an AMD EPYC machine. **Every aim is missed, and both scans are slower than in 0.3.0.**
+[docs/performance.md](../docs/performance.md#one-worker) has the present figures against 0.3.0, and [page-walks.md](page-walks.md) the later changes. These are of 6926474, on an AMD EPYC machine. **Every aim is missed, and both scans are slower than in 0.3.0.**
 
 | | Load | Statistics | Evaluation | `audit --on-workers` | `evaluate --dataset` | Bytes per row above an idle worker |
 |---|---|---|---|---|---|---|

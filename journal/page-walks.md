@@ -52,6 +52,9 @@ These were chosen from profiles of the target size, and were not timed alone:
 
 The audit was not profiled. The version now has a second manifest to recompute.
 
+Against 0.3.0, `benchmarks.row_stages` at 19343046 gives speedups of 0.75 for the statistics, 0.93 for the pass and 0.66 for the evaluation, where they were 0.56, 0.92 and 0.46.
+**The aims of 1.8, 1.4 and 1.5 are missed.** That run also had 64 bytes per row of mapped files beside the ranked copies. The row sample of the Newton step reads the originals, which are now unmapped after it.
+
 ## What failed
 
 **No prefetch scheme made the pass faster.** On 8 threads of a fully loaded machine:

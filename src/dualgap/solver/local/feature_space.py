@@ -55,7 +55,7 @@ from dualgap.solver.local.numbering import (
     prefetch_word,
     replace_by_ranks,
 )
-from dualgap.solver.local.ranked_copies import create_ranked_copies
+from dualgap.solver.local.ranked_copies import create_ranked_copies, unmap_blocks
 
 # An addition to a record that another core has used costs 20 times as much as one to a copy.
 MAX_PRIVATE_COUNT = 2**18
@@ -187,6 +187,10 @@ class FeatureSpace:
         if is_slow and self.blocks and not self._copies:
             arguments = self.blocks, self.numbering, self.dense_features, self.threads
             self._tables, self._copies = {}, create_ranked_copies(*arguments)
+
+    def unmap_copied_blocks(self) -> None:
+        """Call this after reading the originals: a fault also maps the neighbouring pages."""
+        unmap_blocks(self.blocks[key] for key in self._copies)
 
     def discard_copies(self) -> None:
         if self._copies:

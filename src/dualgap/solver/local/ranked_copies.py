@@ -5,7 +5,7 @@ never exceeds its feature, so every array keeps its width.
 """
 
 import copy
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise, starmap
 from operator import attrgetter
 
@@ -54,8 +54,7 @@ def create_ranked_copies(
 
     def copy_group(rows: slice) -> bool:
         is_copied = _copy_blocks(sources[rows], starts[rows], memory, numbering, dense_ranks)
-        for file in filter(None, {find_map(blocks[key].content) for key in keys[rows]}):
-            file.unmap_pages()
+        unmap_blocks(blocks[key] for key in keys[rows])
         return is_copied
 
     dense_ranks = find_feature_ranks(numbering, np.array(dense_features))
@@ -74,6 +73,11 @@ def create_ranked_copies(
         block.content = content[start : start + block.header.byte_count]
         block.address, block.has_ranks = address + start, True
     return copies
+
+
+def unmap_blocks(blocks: Iterable[PackedBlock]) -> None:
+    for file in filter(None, {find_map(block.content) for block in blocks}):
+        file.unmap_pages()
 
 
 @compile_kernel()

@@ -261,6 +261,7 @@ class WorkerSolver:
         sample = b""
         if parameters.sample_fraction:
             sample = sample_rows(problem, parameters, blocks, step.selection, duals, generator)
+            self._space.unmap_copied_blocks()
         report = WorkerReport(
             len(duals),
             row_count,
