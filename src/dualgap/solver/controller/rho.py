@@ -21,7 +21,8 @@ _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
 # The cycle of hessian_fraction, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
 _MAX_PEAK = 2.5
-# Without the cycle, hessian_fraction is halved where F is this multiple of the target gap.
+# Without the cycle, hessian_fraction is halved where F is this multiple of the target gap, and
+# vanishes below Tuning.residual_fraction.
 _HALVING_RATIO = 15.0
 # A full peak requires that F fell by this factor in a cycle, or is this multiple of the movements.
 _FULL_PEAK_DECREASE, _FULL_PEAK_RATIO = 16.0, 8.0
@@ -31,6 +32,9 @@ _MAX_DECREASE, _MAX_INCREASE, _GAIN_HALF_LIFE, _MIN_GAIN = 0.7, 0.15, 50.0, 0.3
 # Beyond this imbalance rho_scale is far off, and has an additional gain that no stall reduces.
 _MAX_IMBALANCE, _EXCESS_GAIN = 2.5, 0.15
 _DIVERGENCE_INCREASE = 0.6
+# With hinge loss, an F above this multiple of R is noise of the weights, which a larger rho
+# reduces. The further factor counts up to the second value.
+_MIN_NOISE_RATIO, _MAX_NOISE_RATIO = 2.0, 20.0
 # An overshoot raises the objective by these fractions of F and of constant_loss, after three
 # stalls.
 _OVERSHOOT_FRACTION, _OVERSHOOT_LOSS_FRACTION, _MAX_OVERSHOOT_ACCELERATION = 0.25, 1e-4, 0.4
@@ -109,7 +113,9 @@ def choose_hessian_fraction(
     if step_count == 1:
         return min(peak, _MAX_PEAK)
     if not tuning.has_cycle:
-        return min(peak * row / (row + _HALVING_RATIO * problem.target_gap), _MAX_PEAK)
+        ratio = problem.target_gap / row
+        peak /= (1 + _HALVING_RATIO * ratio) * (1 + (tuning.residual_fraction * ratio) ** 2)
+        return min(peak, _MAX_PEAK)
     next_row = row * min(1.0, row / signals.last_row_residual)
     if next_row < tuning.residual_fraction * problem.target_gap:
         return 0.0  # A peak reduces only F, and delays R by a step.
@@ -153,12 +159,14 @@ def compute_scale_change(
     bounded = min(_MAX_IMBALANCE, max(-_MAX_IMBALANCE, imbalance))
     change = tuning.bias + tuning.movement_weight * bounded
     change += tuning.curvature_weight * math.log(signals.row_curvature)
+    row, feature, _ = signals.residuals
+    excess_ratio = row / max(row / _MAX_NOISE_RATIO, _MIN_NOISE_RATIO * feature)
+    change += tuning.noise_weight * math.log(max(1.0, excess_ratio))
     change = min(_MAX_INCREASE, max(-_MAX_DECREASE, change))
     change *= max(_MIN_GAIN, safeguard.acceleration)
     # Held slack stops the weights, which is no reason for a larger rho.
     excess = min(_MAX_IMBALANCE * (1 - hold_fraction), max(-_MAX_IMBALANCE, imbalance - bounded))
     # R then remains from a drift between collinear features, whose speed is inverse to rho.
-    row, feature, _ = signals.residuals
     surplus = tuning.residual_fraction * min(problem.target_gap, feature) / row
     damping = 1 + (signals.row_curvature / _SURPLUS_CURVATURE) ** 2
     change -= tuning.surplus_decrease * min(1.0, math.log(max(1.0, surplus))) / damping

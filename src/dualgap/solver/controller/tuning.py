@@ -31,7 +31,7 @@ class Tuning:
 
     # See rho.py. The values of rho are relative.
     rho_exponent = Constant(0.5, 0.53, 0.55)
-    cold_rho = Constant(1.8, 1.8, 1.7)
+    cold_rho = Constant(1.8, 0.7, 1.7)
     warm_rho = Constant(0.45, 0.12, 2.8)
     cold_fraction = Constant(0.2, 0.05, 0.2)
     # The lower limit of hessian_fraction, relative to compute_unit_fraction. It is halved at the
@@ -51,6 +51,7 @@ class Tuning:
     bias = Constant(-0.082, -0.2, -0.13)
     movement_weight = Constant(0.16, 0.0, 0.14)
     curvature_weight = Constant(0.021, 0.047, 0.0)
+    noise_weight = Constant(0.0, 0.0, 0.1)
     surplus_decrease = Constant(0.2, 0.67, 0.2)
     # See ProximalParameters and PassParameters. The first step has its own gain_factor.
     first_gain = Constant(1.1, 0.7, 0.82)
