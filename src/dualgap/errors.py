@@ -88,6 +88,10 @@ class RetryTimeoutError(UnavailableError):
     """A client has retried for its retry_timeout, so no enclosing operation retries again."""
 
 
+class RequestPendingError(UnavailableError):
+    """A submission waits in a healthy cluster, so its repetition has a new retry_timeout."""
+
+
 class ForeignClusterError(UnavailableError):
     """The node at an address belongs to another cluster than the caller, and did nothing."""
 

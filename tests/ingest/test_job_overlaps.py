@@ -78,13 +78,17 @@ def test_sorted_files_with_a_common_start_are_compared_exactly(store):
 
 def test_submission_checks_again_only_if_a_dataset_has_changed(monkeypatch):
     options, root = create_job_options("model", "logs"), mock.Mock(datasets={"logs": "first"})
-    monkeypatch.setattr(operations, "describe_overlap", mock.AsyncMock(return_value="repeated"))
+    messages = "", "second", "third"
+    monkeypatch.setattr(operations, "describe_overlap", mock.AsyncMock(side_effect=messages))
     refuse_overlaps = operations.Operations(mock.AsyncMock())._refuse_overlaps
-    asyncio.run(refuse_overlaps(root, options, operations.OverlapCheck(["first"], "")))
-    for digest, expected in ("first", "earlier"), ("second", "repeated"):
-        check = operations.OverlapCheck([digest], "earlier")
-        with pytest.raises(InvalidInputError, match=expected):
-            asyncio.run(refuse_overlaps(root, options, check))
+
+    async def submit_jobs():
+        await asyncio.gather(refuse_overlaps(root, options), refuse_overlaps(root, options))
+        for digest in "second", "second", "third":
+            with pytest.raises(InvalidInputError, match=digest):
+                await refuse_overlaps(mock.Mock(datasets={"logs": digest}), options)
+
+    asyncio.run(submit_jobs())
 
 
 def test_refusal_tells_apart_partitions_with_equal_names_and_row_counts(store):

@@ -19,7 +19,7 @@ from dualgap.client.datasets.deletions import DeletionResult, delete_partitions
 from dualgap.client.datasets.imports import ImportOptions, import_sources
 from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.client.datasets.row_identities import wait_for_row_identities
-from dualgap.client.datasets.selections import wait_for_selection
+from dualgap.client.datasets.selections import warn_of_absent_columns
 from dualgap.client.datasets.sources import Listing
 from dualgap.client.datasets.submissions import submit_with_sources
 from dualgap.client.datasets.worker_sources import WorkerFiles
@@ -244,7 +244,7 @@ class Client:
         """
         if not files:
             self._run_coroutine(wait_for_row_identities(self._connection, options.datasets))
-            self._run_coroutine(wait_for_selection(self._connection, options))
+            self._run_coroutine(warn_of_absent_columns(self._connection, options))
             return self._send_write(api.SubmitJob(options, attach))
         read_options = add_condition_columns(
             self._add_job_specification(read_options, options), options

@@ -6,7 +6,6 @@ import functools
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from typing import Any
-from weakref import WeakValueDictionary
 
 from dualgap.coordinator.dataset_queue import DatasetQueue
 from dualgap.coordinator.jobs.job_queue import JobQueue
@@ -19,6 +18,7 @@ from dualgap.coordinator.maintenance.lost_job_records import remove_lost_job_rec
 from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.state.term import TICK_SECONDS, Term
+from dualgap.coordinator.submission_queue import SubmissionQueue
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.membership.heartbeats import AnnounceLeader, Heartbeat, HeartbeatReply
 from dualgap.membership.liveness import Member
@@ -47,8 +47,7 @@ _CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable
 LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys([api.GetStatus, api.GetJob], Access.READER),
     **dict.fromkeys([api.OpenImport, api.AnnounceBlocks, api.CloseImport], Access.OPERATOR),
-    **dict.fromkeys([api.HashOldPartitions, api.SelectRows], Access.OPERATOR),
-    api.ListCachedBlocks: Access.OPERATOR,
+    **dict.fromkeys([api.HashOldPartitions, api.ListCachedBlocks], Access.OPERATOR),
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
@@ -70,7 +69,7 @@ class Leader:
         self._identities = IdentityMigration(term, self._operations.run_exclusively)
         self._file_workers = FileWorkers(term)
         self._dataset_queue = DatasetQueue()
-        self._submission_locks = WeakValueDictionary[int, asyncio.Lock]()
+        self._submission_queue = SubmissionQueue()
         self._removal_deadline = 0.0
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
@@ -135,8 +134,6 @@ class Leader:
                 return await self._identities.hash_partitions(request.datasets)
             case api.ListCachedBlocks():
                 return self._term.list_cached_keys()
-            case api.SelectRows():
-                return await self._operations.row_selector.poll_selection(request.options)
             case api.OpenImport():
                 self._update_server_set()
                 write_sequence = writer.renew_import_lease(request.lease_id, request.write_sequence)
@@ -154,10 +151,8 @@ class Leader:
         if isinstance(request, api.SubmitJob):
             if not await self._identities.hash_partitions(request.options.datasets):
                 raise UnavailableError("the leader is still reading the rows of an earlier release")
-            overlap_check = await operations.prepare_submission(request)
-            handler = functools.partial(handler, overlap_check=overlap_check)
-            # Planning takes long, so other changes wait for one submission of each priority.
-            queue = self._submission_locks.setdefault(request.options.priority, asyncio.Lock())
+            await operations.prepare_submission(request)
+            queue = self._submission_queue.admit_submission(request.options)
         async with queue:
             return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
 

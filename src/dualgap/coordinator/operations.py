@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 from collections.abc import Awaitable, Callable
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from dualgap.coordinator.jobs.row_selection import RowSelector, SelectedDatasets
 from dualgap.coordinator.state.change_log import log_change
 from dualgap.coordinator.state.root_writer import Transition
 from dualgap.coordinator.state.term import Term
+from dualgap.coordinator.submission_queue import PENDING_SECONDS
 from dualgap.errors import (
     ConflictError,
     InvalidInputError,
@@ -39,6 +40,7 @@ from dualgap.protocol.records import (
 )
 from dualgap.protocol.validation import validate_name, validate_options
 from dualgap.runtime.concurrency import run_blocking, start_shared_task
+from dualgap.runtime.tasks import TaskCache
 from dualgap.schema.specification import (
     FeatureSpecification,
     merge_specifications,
@@ -58,13 +60,7 @@ MAX_ARCHIVED_JOBS = 500
 MAX_UNARCHIVED_JOBS = 16
 # A dataset also keeps each older selector with which a retry would select another partition.
 RETAINED_SELECTOR_COUNT = 256
-
-
-class OverlapCheck(NamedTuple):
-    """error_message is empty if the datasets with these digests showed no overlap."""
-
-    dataset_digests: list[Digest]
-    error_message: str
+MAX_CACHED_OVERLAP_COUNT = 32
 
 
 def _record_response(root: Root, request: api.Change[Any], kind: int, body: bytes) -> Root:
@@ -100,6 +96,7 @@ class Operations:
         self._writer = term.writer
         self._lock = asyncio.Lock()
         self.row_selector = RowSelector(term)
+        self._overlaps = TaskCache[object, str](MAX_CACHED_OVERLAP_COUNT)
 
     async def run_exclusively(self, operation: Callable[[], Awaitable[Result]]) -> Result:
         """Run operation to its end, even if the caller is cancelled."""
@@ -191,20 +188,16 @@ class Operations:
         with self._writer.hold_write_sequence() as write_sequence:
             await self._store_dataset(request, dataset, write_sequence)
 
-    async def prepare_submission(self, request: api.SubmitJob) -> OverlapCheck | None:
+    async def prepare_submission(self, request: api.SubmitJob) -> None:
         """Compare and select the rows for submit_job. Call this outside run_exclusively."""
         options, root = request.options, self._writer.root
         with contextlib.suppress(InvalidInputError):  # submit_job commits the refusal.
             if options.datasets and not await self._reader.find_job(root, options.job_id):
-                message = await self._describe_overlap(root, options)
-                if not message:
-                    await self.row_selector.prepare_rows(options)
-                return OverlapCheck([root.datasets[name] for name in options.datasets], message)
-        return None
+                await self._refuse_overlaps(root, options)
+                if options.has_selection:
+                    await self.row_selector.poll_selection(options, PENDING_SECONDS)
 
-    async def submit_job(
-        self, request: api.SubmitJob, overlap_check: OverlapCheck | None = None
-    ) -> Job:
+    async def submit_job(self, request: api.SubmitJob) -> Job:
         options, root = request.options, self._writer.root
         start_time = self._term.context.get_monotonic_time()
         validate_options(options)
@@ -224,9 +217,13 @@ class Operations:
             return await self._reader.read_job(root, job_id)
         transitions.require_unprotected_model(root, options.model)
         transitions.require_idle_model(root, options.model)
-        await self._refuse_overlaps(root, options, overlap_check)
-        async with self.row_selector.open_datasets(root, options) as selected:
-            job = await self._add_job(root, request, selected, partition_digests, start_time)
+        await self._refuse_overlaps(root, options)
+        try:
+            async with self.row_selector.open_datasets(root, options) as selected:
+                job = await self._add_job(root, request, selected, partition_digests, start_time)
+        except InvalidInputError:
+            self.row_selector.release_rows(options.model)
+            raise
         self.row_selector.release_rows(options.model)
         return job
 
@@ -365,21 +362,12 @@ class Operations:
         for job in finished:
             self._term.submission_times.pop(job.options.job_id, None)
 
-    async def _refuse_overlaps(
-        self, root: Root, options: JobOptions, overlap_check: OverlapCheck | None = None
-    ) -> None:
-        if overlap_check and overlap_check.dataset_digests == [
-            root.datasets[name] for name in options.datasets
-        ]:
-            message = overlap_check.error_message
-        else:
-            message = await self._describe_overlap(root, options)
-        if message:
-            raise InvalidInputError(message)
-
-    async def _describe_overlap(self, root: Root, options: JobOptions) -> str:
+    async def _refuse_overlaps(self, root: Root, options: JobOptions) -> None:
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
-        return await describe_overlap(self._term.blobs, datasets)
+        key = tuple((name, root.datasets[name]) for name in datasets)
+        describe = functools.partial(describe_overlap, self._term.blobs, datasets)
+        if message := await self._overlaps.get_result(key, describe):
+            raise InvalidInputError(message)
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
         """Omit a temporary dataset that an earlier submission has deleted. Others must exist."""

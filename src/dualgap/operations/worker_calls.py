@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.membership.heartbeats import NodeIdentity
@@ -62,10 +62,12 @@ async def run_hedged_operations(
     hedge_delay: float,
     retry_timeout: float,
     first_workers: Sequence[Worker] = (),
+    is_suspended: Callable[[], bool] = lambda: False,
 ) -> list[Reply]:
     """Run each of requests on any worker, with one at a time on each.
 
     The first requests start on first_workers, which are distinct members of workers.
+    None starts while is_suspended() is true.
 
     A worker may be paused, or wait for servers that only it cannot reach. So idle workers triple
     the copies of a request after each hedge_delay, or twice the longest time of a finished one.
@@ -95,8 +97,9 @@ async def run_hedged_operations(
     with TaskSet() as tasks:
         calls: CompletionQueue[Reply] = CompletionQueue(tasks)
         while copies:
-            for index in sorted(copies, key=lambda index: len(copies[index])):
-                start_copies(index)
+            if not is_suspended():
+                for index in sorted(copies, key=lambda index: len(copies[index])):
+                    start_copies(index)
             task = await calls.poll_task(HEDGE_CHECK_INTERVAL)
             if task is None or (index := indices.pop(task)) in replies:
                 continue

@@ -232,15 +232,6 @@ class ListCachedBlocks(Request[dict[str, bytes]], frozen=True):
     """Return the uint64 keys that each worker has last reported for its blocks, by node id."""
 
 
-class SelectRows(Request[bool], frozen=True):
-    """Do the slow part of a SubmitJob with a selection in advance. It changes nothing.
-
-    The reply is false if that has not ended within MAX_WAIT_SECONDS. It continues nevertheless.
-    """
-
-    options: JobOptions
-
-
 class DeleteDataset(Change[None], frozen=True):
     """Remove the partitions with the given identities, or with None the whole dataset.
 

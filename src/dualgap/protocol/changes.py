@@ -4,10 +4,16 @@ import asyncio
 import random
 import secrets
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
-from dualgap.errors import ForgottenRequestError, StaleRequestError, UnavailableError
+from dualgap.errors import (
+    ForgottenRequestError,
+    RequestPendingError,
+    StaleRequestError,
+    UnavailableError,
+)
 from dualgap.protocol.api import Change
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.transport.calls import Reply
@@ -30,6 +36,13 @@ def identify_change(
     )
 
 
+async def repeat_while_pending(send_change: Callable[[], Awaitable[Reply]]) -> Reply:
+    """Only SubmitJob can be pending. Its job id makes copies with other request ids harmless."""
+    while True:
+        with suppress(RequestPendingError):
+            return await send_change()
+
+
 async def commit_planned_change(
     count_responses: Callable[[], Awaitable[int]],
     plan_change: Callable[[], Awaitable[Change[Reply]]],
@@ -37,15 +50,18 @@ async def commit_planned_change(
 ) -> Reply:
     """Commit a result of plan_change, at most once, in the state that plan_change has read.
 
-    plan_change is called again after a conflict.
+    plan_change is called again after a conflict, and while the change is pending.
     """
+
+    async def send_new_change() -> Reply:
+        response_count = await count_responses()
+        return await send_change(identify_change(await plan_change(), response_count, command_id))
+
     command_id = secrets.token_hex(8)
     for conflict_count in range(MAX_CONFLICT_COUNT):
         start_time = get_loop_time()
         try:
-            response_count = await count_responses()
-            change = await plan_change()
-            return await send_change(identify_change(change, response_count, command_id))
+            return await repeat_while_pending(send_new_change)
         except ForgottenRequestError as error:
             raise UnavailableError(str(error)) from error
         except StaleRequestError:

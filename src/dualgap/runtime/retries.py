@@ -10,6 +10,7 @@ from dualgap.errors import (
     DiskFullError,
     ExpiredWriteSequenceError,
     LostRecordError,
+    RequestPendingError,
     RetryTimeoutError,
     UnavailableError,
 )
@@ -27,7 +28,12 @@ MAX_SLOW_RETRY_COUNT = 2  # A rolling restart of three replicas can fail two att
 def is_retryable(error: BaseException | None) -> bool:
     """Return whether the same request may soon succeed, at this node or at another."""
     is_final = isinstance(
-        error, DiskFullError | LostRecordError | ExpiredWriteSequenceError | RetryTimeoutError
+        error,
+        DiskFullError
+        | LostRecordError
+        | ExpiredWriteSequenceError
+        | RetryTimeoutError
+        | RequestPendingError,
     )
     return isinstance(error, UnavailableError) and not is_final
 

@@ -57,6 +57,11 @@ class JobSlots:
     def list_plans(self) -> tuple[Digest, ...]:
         return tuple(filter(None, (slot.plan for slot in self.slots.values())))
 
+    def find_preempting_job(self, priority: int) -> JobSlot | None:
+        """Jobs on different workers still share the servers and the leader."""
+        others = (item for item in self.slots.values() if item.priority > priority)
+        return next((item for item in others if item.is_starting or item.reservation), None)
+
     def find_neighbors(self, slot: JobSlot) -> dict[str, set[str]]:
         """Return, by job id or OPERATION, those of the job's workers that have other work."""
         worker_ids, members = set(slot.worker_ids), self._membership.members

@@ -81,7 +81,7 @@ def add_operation_handlers(
     for request_type, handler in handlers.items():
         context.router.add_handler(request_type, partial(poll_operation, handler), Access.OPERATOR)
 
-    selections = SelectionTasks(blobs, block_cache, context.address, context.thread_count)
+    selections = SelectionTasks(context, blobs, block_cache)
 
     async def filter_blocks(request: FilterBlocks) -> Any:
         return await link.run_with_current_servers(partial(selections.filter_blocks, request))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from dualgap.client.datasets.imports import ImportOptions, find_dataset, import_sources
 from dualgap.client.datasets.row_identities import wait_for_row_identities
-from dualgap.client.datasets.selections import wait_for_selection
+from dualgap.client.datasets.selections import warn_of_absent_columns
 from dualgap.client.datasets.sources import Source
 from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
@@ -66,7 +66,7 @@ async def submit_with_sources(
             with suppress(NotFoundError):
                 return await connection.send_write(request)
             await import_sources(connection, dataset, sources, import_options)
-            await wait_for_selection(connection, request.options)
+            await warn_of_absent_columns(connection, request.options)
         return await connection.send_write(request)
 
     try:

@@ -67,7 +67,7 @@ class JobAdmission:
         """Precedes each round. A suspended job keeps its state, unless another needs the memory."""
 
         def is_suspended() -> bool:
-            other = self._find_preempting_job(slot)
+            other = self._slots.find_preempting_job(slot.priority)
             if other is not None:
                 slot.wait_reason = f"higher priority: job {other.job_id} is running"
             return other is not None or slot in self._eviction_times
@@ -139,11 +139,6 @@ class JobAdmission:
             logger.warning("job_state_delayed job=%s error=%r", job_id, str(error))
             return False
         return True
-
-    def _find_preempting_job(self, slot: JobSlot) -> JobSlot | None:
-        """Jobs on different workers still share the servers and the leader."""
-        others = (item for item in self._slots.slots.values() if item.priority > slot.priority)
-        return next((item for item in others if item.is_starting or item.reservation), None)
 
     def _list_nodes(self) -> tuple[list[NodeIdentity], list[NodeIdentity]]:
         """Return the workers and the servers."""

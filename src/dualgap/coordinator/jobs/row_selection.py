@@ -2,49 +2,38 @@
 
 import asyncio
 import contextlib
-import logging
 import math
 from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
-import numpy as np
 from msgspec.structs import replace
 
-from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, find_manifest, read_block_lists
+from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, find_manifest
+from dualgap.coordinator.jobs.selection_scans import ScanQueue
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import InvalidInputError, MissingBlobError, UnavailableError
+from dualgap.errors import InvalidInputError, MissingBlobError, RequestPendingError
 from dualgap.ingest.damaged_partitions import find_damaged_partitions
 from dualgap.operations.selection_tasks import (
-    PartitionFilter,
     SelectedRows,
-    SelectPartitions,
 )
-from dualgap.operations.worker_calls import create_operation_id, run_hedged_operations
 from dualgap.protocol import transitions
-from dualgap.protocol.api import MAX_WAIT_SECONDS
 from dualgap.protocol.intervals import is_expired
 from dualgap.protocol.records import BlockList, Dataset, JobOptions, Partition, Root
 from dualgap.rows.row_filter import RowFilter
 from dualgap.rows.summary import merge_summaries
-from dualgap.runtime.concurrency import get_loop_time, run_blocking, start_shared_task
-from dualgap.scheduling.holders import HolderIndex
+from dualgap.runtime.concurrency import get_loop_time, start_shared_task
 from dualgap.storage.digests import Digest
-from dualgap.training.manifest import compute_block_key
 from dualgap.training.selection import ALL_ROWS, DatasetSelection, compute_selection_key
 
-logger = logging.getLogger(__name__)
-
-# Each selection occupies all workers, so more at a time would only cause timeouts.
-MAX_RUNNING_COUNT = 2
-# A submission may need the partitions of an import that overtook it, within its client's timeout.
-# So selections of at most this fraction of the partitions do not wait for larger ones.
+# The new partitions of a model's dataset wait neither for larger selections nor for any job.
 MAX_INCREMENTAL_FRACTION = 0.25
-# Selected rows wait this long for their submission, and delay garbage collection meanwhile.
+# Selected rows wait this long for their client's next request, and delay garbage collection.
 RETENTION_SECONDS = 20.0
-REQUESTS_PER_WORKER = 2
-MIN_HEDGE_SECONDS, HEDGE_SECONDS_PER_ROW = 5.0, 2e-6
-RETRY_TIMEOUT = 1.0
+SLICE_PARTITION_COUNT = 64
+
+_Partitions = dict[str, tuple[Partition, ...]]
 
 
 class SelectedDatasets(NamedTuple):
@@ -59,6 +48,7 @@ class _PendingRows:
     """The partitions for a model's next job, by selection key.
 
     written are protected by write_sequence, and inherited by the version with manifest.
+    partitions is the result for inputs, and error has ended the last scan.
     """
 
     write_sequence: int
@@ -66,6 +56,9 @@ class _PendingRows:
     written: dict[Digest, Partition] = field(default_factory=dict)
     manifest: Digest = ""
     inherited: dict[object, Partition] = field(default_factory=dict)
+    inputs: object = None
+    partitions: _Partitions = field(default_factory=dict)
+    error: InvalidInputError | None = None
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     user_count: int = 0
     expiry_time: float = math.inf
@@ -76,32 +69,33 @@ class RowSelector:
         self._term = term
         self._pending: dict[str, _PendingRows] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._slots = asyncio.Semaphore(MAX_RUNNING_COUNT)
-        self._incremental_slots = asyncio.Semaphore(MAX_RUNNING_COUNT)
+        self._scans = WeakValueDictionary[object, ScanQueue]()
 
-    async def poll_selection(self, options: JobOptions) -> bool:
-        """Serve SelectRows."""
+    async def poll_selection(self, options: JobOptions, timeout: float) -> None:
+        """Do the slow part of open_datasets. It continues after a RequestPendingError."""
         if (task := self._tasks.get(options.job_id)) is None:
-            task = self._tasks[options.job_id] = start_shared_task(self.prepare_rows(options))
+            task = self._tasks[options.job_id] = start_shared_task(self._prepare_rows(options))
             task.add_done_callback(lambda _: self._tasks.pop(options.job_id))
-        await asyncio.wait([task], timeout=MAX_WAIT_SECONDS)
-        return task.done() and task.result() is None
+        if not (await asyncio.wait([task], timeout=timeout))[0]:
+            raise _create_pending_error(options)
+        task.result()
 
-    async def prepare_rows(self, options: JobOptions) -> None:
-        """Do the slow part of open_datasets, unless the submission is refused or repeated."""
+    async def _prepare_rows(self, options: JobOptions) -> None:
         root = self._term.writer.root
         with contextlib.suppress(InvalidInputError):  # The submission commits the refusal.
-            if options.has_selection and not await self._term.reader.find_job(root, options.job_id):
-                transitions.require_unprotected_model(root, options.model)
-                transitions.require_idle_model(root, options.model)
-                async with self.open_datasets(root, options):
-                    pass
+            transitions.require_unprotected_model(root, options.model)
+            transitions.require_idle_model(root, options.model)
+            async with self.open_datasets(root, options, may_scan=True):
+                pass
 
     @contextlib.asynccontextmanager
     async def open_datasets(
-        self, root: Root, options: JobOptions
+        self, root: Root, options: JobOptions, may_scan: bool = False
     ) -> AsyncIterator[SelectedDatasets]:
-        """The blobs of the result are protected from garbage collection until the context ends."""
+        """The blobs of the result are protected from garbage collection until the context ends.
+
+        Without may_scan, it raises RequestPendingError if poll_selection has rows left to select.
+        """
         selections = []
         for name in filter(None, (*options.datasets, options.validation_dataset)):
             dataset = await self._term.reader.read_dataset(root, name)
@@ -114,11 +108,20 @@ class RowSelector:
             stack = contextlib.ExitStack()
             write_sequence = stack.enter_context(self._term.writer.hold_write_sequence())
             pending = self._pending[options.model] = _PendingRows(write_sequence, stack)
+        if pending.lock.locked() and not may_scan:
+            raise _create_pending_error(options)
         pending.user_count += 1
         try:
             async with pending.lock:
                 await self._inherit_partitions(root, options.model, pending)
-                partitions = await self._select_partitions(selections, pending)
+                digests = [(item.name, root.datasets[item.name]) for item in selections]
+                inputs = digests, options.label_column, options.where, pending.manifest
+                if inputs != pending.inputs:
+                    pending.partitions = await self._select_partitions(
+                        options, selections, pending, may_scan
+                    )
+                    pending.inputs = inputs
+                partitions = pending.partitions
             _require_rows(
                 [item for item in selections if item.name in options.datasets], partitions
             )
@@ -126,10 +129,10 @@ class RowSelector:
             yield SelectedDatasets(_create_datasets(selections, partitions), pending.write_sequence)
         finally:
             pending.user_count -= 1
-            pending.expiry_time = min(pending.expiry_time, get_loop_time() + RETENTION_SECONDS)
+            pending.expiry_time = get_loop_time() + RETENTION_SECONDS
 
     def release_rows(self, model: str) -> None:
-        """A submission has committed the model's rows."""
+        """A submission of model has been committed or refused."""
         if pending := self._pending.get(model):
             pending.expiry_time = 0.0
             self.expire_rows()
@@ -155,8 +158,12 @@ class RowSelector:
             pending.inherited = {part.selection_key: part for part in intact}
 
     async def _select_partitions(
-        self, selections: Sequence[DatasetSelection], pending: _PendingRows
-    ) -> dict[str, tuple[Partition, ...]]:
+        self,
+        options: JobOptions,
+        selections: Sequence[DatasetSelection],
+        pending: _PendingRows,
+        may_scan: bool,
+    ) -> _Partitions:
         keys: dict[str, list[Digest]] = {}
         sources: dict[Digest, tuple[Partition, RowFilter | None]] = {}
         for selection in selections:
@@ -165,18 +172,27 @@ class RowSelector:
                 row_filter = selection.create_filter(partition)
                 keys[selection.name].append(key := compute_selection_key(partition, row_filter))
                 sources[key] = partition, row_filter
+                if len(sources) % SLICE_PARTITION_COUNT == 0:
+                    await asyncio.sleep(0)
         known = pending.inherited | pending.written
         missing = {
             key: source
             for key, source in sources.items()
             if key not in known and source[1] != ALL_ROWS
         }
+        if missing and not may_scan:
+            raise pending.error or _create_pending_error(options)
         if missing:
             is_incremental = len(missing) <= MAX_INCREMENTAL_FRACTION * len(sources)
-            async with self._incremental_slots if is_incremental else self._slots:
-                results = await self._write_rows(list(missing.values()), pending.write_sequence)
-            for (key, (partition, row_filter)), rows in zip(missing.items(), results, strict=True):
-                known[key] = pending.written[key] = _replace_rows(partition, row_filter, key, rows)
+            priority, pending.error = None if is_incremental else options.priority, None
+            queue = self._scans.setdefault((*keys, priority), ScanQueue(self._term, priority))
+            try:
+                results = await self._write_rows(queue, missing, pending.write_sequence)
+            except InvalidInputError as error:
+                pending.error = error
+                raise
+            for key, source in missing.items():
+                known[key] = pending.written[key] = _replace_rows(*source, key, results[key])
 
         def get_partition(key: Digest) -> Partition:
             source = sources[key][0]
@@ -193,48 +209,21 @@ class RowSelector:
         }
 
     async def _write_rows(
-        self, sources: Sequence[tuple[Partition, RowFilter | None]], write_sequence: int
-    ) -> list[SelectedRows]:
-        blobs, start_time = self._term.blobs, get_loop_time()
-        empty_list = await blobs.put_record(BlockList(()), write_sequence, RECORD_TIMEOUT)
-        empty = SelectedRows(empty_list, merge_summaries([]), ())
-        scanned = [(partition, row_filter) for partition, row_filter in sources if row_filter]
-        results = iter(await self._run_requests(scanned, write_sequence) if scanned else ())
-        logger.info(
-            "rows_selected partitions=%d seconds=%.3f", len(scanned), get_loop_time() - start_time
+        self,
+        queue: ScanQueue,
+        sources: Mapping[Digest, tuple[Partition, RowFilter | None]],
+        write_sequence: int,
+    ) -> dict[Digest, SelectedRows]:
+        empty_list = await self._term.blobs.put_record(
+            BlockList(()), write_sequence, RECORD_TIMEOUT
         )
-        return [next(results) if row_filter else empty for _, row_filter in sources]
+        results = dict.fromkeys(sources, SelectedRows(empty_list, merge_summaries([]), ()))
+        scanned = {key: (part, item) for key, (part, item) in sources.items() if item}
+        return results | (await queue.select_rows(scanned, write_sequence) if scanned else {})
 
-    async def _run_requests(
-        self, sources: Sequence[tuple[Partition, RowFilter]], write_sequence: int
-    ) -> list[SelectedRows]:
-        blobs, membership = self._term.blobs, self._term.membership
-        if not (workers := list(membership.list_available_nodes("worker").values())):
-            raise UnavailableError("the cluster has no live worker to select the rows")
-        holders = await run_blocking(HolderIndex, list(self._term.list_cached_keys().values()))
-        block_lists = await read_block_lists(blobs, [partition for partition, _ in sources])
-        row_count = sum(partition.summary.row_count for partition, _ in sources)
-        request_size = math.ceil(row_count / (REQUESTS_PER_WORKER * len(workers)))
-        groups, offset = dict[int, list[PartitionFilter]](), 0
-        for (partition, row_filter), block_list in zip(sources, block_lists, strict=True):
-            identity, blocks = partition.identity, enumerate(block_list.blocks)
-            keys = np.array([compute_block_key(identity, *item) for item in blocks], np.uint64)
-            source = PartitionFilter(
-                identity, partition.block_list, row_filter, holders.find_holders(keys).tobytes()
-            )
-            groups.setdefault(offset // request_size, []).append(source)
-            offset += partition.summary.row_count
-            await asyncio.sleep(0)
-        addresses = tuple(worker.address for worker in workers)
-        requests = [
-            SelectPartitions(create_operation_id(), tuple(group), addresses, write_sequence)
-            for group in groups.values()
-        ]
-        hedge_delay = MIN_HEDGE_SECONDS + HEDGE_SECONDS_PER_ROW * row_count / len(requests)
-        replies: list[list[SelectedRows]] = await run_hedged_operations(
-            blobs.network, workers, requests, hedge_delay, RETRY_TIMEOUT
-        )
-        return [rows for reply in replies for rows in reply]
+
+def _create_pending_error(options: JobOptions) -> RequestPendingError:
+    return RequestPendingError(f"the rows of model {options.model!r} are still being selected")
 
 
 def _replace_rows(

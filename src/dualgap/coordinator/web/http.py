@@ -16,7 +16,7 @@ from dualgap.coordinator.web.metrics import Metrics
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.membership.heartbeats import GetIdentity
 from dualgap.protocol import api
-from dualgap.protocol.changes import commit_planned_change, identify_change
+from dualgap.protocol.changes import commit_planned_change, identify_change, repeat_while_pending
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.protocol.validation import parse_options
 from dualgap.protocol.views import describe_job, describe_job_status
@@ -89,13 +89,10 @@ class HttpApi:
 
     async def submit_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
-        call_leader = self._coordinator.call_leader
         try:
             options = parse_job_options(await request.read())
         except web.RequestPayloadError as error:
             raise InvalidInputError(f"the request body cannot be decoded: {error}") from error
-        while options.has_selection and not await call_leader(api.SelectRows(options)):
-            pass
         await self._send_change(request, api.SubmitJob(options))
         return await self._describe_job(options.job_id)
 
@@ -138,7 +135,8 @@ class HttpApi:
         if revision is not None:
             if revision > await self._count_responses():
                 raise InvalidInputError(f"revision={revision} does not exist yet")
-            return await call_leader(identify_change(change, revision))
+            identified = identify_change(change, revision)
+            return await repeat_while_pending(lambda: call_leader(identified))
 
         async def get_change() -> api.Change[Reply]:
             """A caller that has left may have made later changes before responses were counted."""

@@ -1,0 +1,119 @@
+"""Runs the filters of all waiting selections in one scan of their partitions on the workers."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from itertools import chain
+
+import numpy as np
+
+from dualgap.checkpoints.committed_state import read_block_lists
+from dualgap.coordinator.state.term import Term
+from dualgap.errors import UnavailableError
+from dualgap.operations.selection_tasks import PartitionFilters, SelectedRows, SelectPartitions
+from dualgap.operations.worker_calls import create_operation_id, run_hedged_operations
+from dualgap.protocol.records import Partition
+from dualgap.rows.row_filter import RowFilter
+from dualgap.runtime.concurrency import get_loop_time, run_blocking
+from dualgap.scheduling.holders import HolderIndex
+from dualgap.storage.digests import Digest
+from dualgap.training.manifest import compute_block_key
+
+logger = logging.getLogger(__name__)
+
+REQUESTS_PER_WORKER = 4
+MIN_HEDGE_SECONDS, HEDGE_SECONDS_PER_ROW = 5.0, 5e-7
+RETRY_TIMEOUT = 1.0
+# A scan waits for further selections for a fraction of its duration, by the rows of one worker.
+LINGER_SECONDS_PER_ROW, MAX_LINGER_SECONDS = 3e-8, 5.0
+
+# By selection key.
+Sources = Mapping[Digest, tuple[Partition, RowFilter]]
+
+
+@dataclass(eq=False)
+class _Selection:
+    sources: Sources
+    write_sequence: int
+    results: Mapping[Digest, SelectedRows] | None = None
+
+
+class ScanQueue:
+    """Runs one scan at a time. Jobs with a higher priority than its own, if any, suspend it."""
+
+    def __init__(self, term: Term, priority: int | None) -> None:
+        self._term, self._priority = term, priority
+        self._waiting: list[_Selection] = []
+        self._lock = asyncio.Lock()
+
+    async def select_rows(
+        self, sources: Sources, write_sequence: int
+    ) -> dict[Digest, SelectedRows]:
+        """The caller holds write_sequence. After a failed scan, the next caller repeats it."""
+        self._waiting.append(selection := _Selection(sources, write_sequence))
+        try:
+            async with self._lock:
+                if selection.results is None:
+                    await asyncio.sleep(self._compute_linger_seconds(sources))
+                    await self._scan_partitions([x for x in self._waiting if x.results is None])
+        finally:
+            self._waiting.remove(selection)
+        assert selection.results is not None
+        return {key: selection.results[key] for key in sources}
+
+    def _compute_linger_seconds(self, sources: Sources) -> float:
+        row_count = sum(partition.summary.row_count for partition, _ in sources.values())
+        worker_count = max(1, len(self._term.membership.list_available_nodes("worker")))
+        return min(MAX_LINGER_SECONDS, LINGER_SECONDS_PER_ROW * row_count / worker_count)
+
+    def _is_suspended(self) -> bool:
+        slots = self._term.job_slots
+        return self._priority is not None and slots.find_preempting_job(self._priority) is not None
+
+    async def _scan_partitions(self, selections: Sequence[_Selection]) -> None:
+        start_time, filters = get_loop_time(), dict[Partition, dict[Digest, RowFilter]]()
+        for selection in selections:
+            for key, (partition, row_filter) in selection.sources.items():
+                filters.setdefault(partition, {})[key] = row_filter
+            await asyncio.sleep(0)
+        # Each of the held write sequences protects the blobs of the largest.
+        write_sequence = max(selection.write_sequence for selection in selections)
+        replies = await self._run_requests(filters, write_sequence)
+        results = dict(zip(chain(*filters.values()), chain(*replies), strict=True))
+        for selection in selections:
+            selection.results = results
+        counts, seconds = (len(selections), len(filters)), get_loop_time() - start_time
+        logger.info("rows_selected selections=%d partitions=%d seconds=%.3f", *counts, seconds)
+
+    async def _run_requests(
+        self, filters: Mapping[Partition, Mapping[Digest, RowFilter]], write_sequence: int
+    ) -> list[list[SelectedRows]]:
+        blobs, membership = self._term.blobs, self._term.membership
+        if not (workers := list(membership.list_available_nodes("worker").values())):
+            raise UnavailableError("the cluster has no live worker to select the rows")
+        holders = await run_blocking(HolderIndex, list(self._term.list_cached_keys().values()))
+        block_lists = await read_block_lists(blobs, list(filters))
+        row_count = sum(partition.summary.row_count for partition in filters)
+        request_size = math.ceil(row_count / (REQUESTS_PER_WORKER * len(workers)))
+        groups, offset = dict[int, list[PartitionFilters]](), 0
+        for (partition, row_filters), block_list in zip(filters.items(), block_lists, strict=True):
+            identity, blocks = partition.identity, enumerate(block_list.blocks)
+            keys = np.array([compute_block_key(identity, *item) for item in blocks], np.uint64)
+            indices = holders.find_holders(keys).tobytes()
+            source = PartitionFilters(
+                identity, partition.block_list, tuple(row_filters.values()), indices
+            )
+            groups.setdefault(offset // request_size, []).append(source)
+            offset += partition.summary.row_count
+            await asyncio.sleep(0)
+        addresses = tuple(worker.address for worker in workers)
+        requests = [
+            SelectPartitions(create_operation_id(), tuple(group), addresses, write_sequence)
+            for group in groups.values()
+        ]
+        hedge_delay = MIN_HEDGE_SECONDS + HEDGE_SECONDS_PER_ROW * row_count / len(requests)
+        return await run_hedged_operations(
+            blobs.network, workers, requests, hedge_delay, RETRY_TIMEOUT, (), self._is_suspended
+        )
