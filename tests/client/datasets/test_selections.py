@@ -1,5 +1,8 @@
 """A job on a selection equals one on separately imported files with the selected rows."""
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -263,3 +266,25 @@ def test_invalid_cell_is_an_invalid_row(scenario, column, cell, message):
         scenario.import_tables([table], suffix="csv")
     result = scenario.import_tables([table], replace(SHARED, max_invalid_rows=1), suffix="csv")
     assert result.partitions[0].summary.row_count == len(table) - 1
+
+
+def test_one_scan_serves_concurrent_selections(scenario, shared_cluster):
+    """Their rows and blocks are those of separate scans, whichever filters share the scan."""
+    client, name = scenario.client, scenario.name
+    scenario.import_tables([create_logs(0, (0, 1)), create_logs(1)], negative_sampling_rate=0.5)
+
+    def select_partitions(suffix, index):
+        label, where, _ = SELECTIONS[index]
+        with dualgap.Client(shared_cluster.urls) as own_client:
+            model = f"{name}-{suffix}-{index}"
+            version = own_client.train_model(model, name, label_column=label, where=where, gap=0.01)
+        assert client.audit_version(model, "certified").is_match
+        return [
+            (part.block_list, part.summary.row_count, part.summary.label_weights)
+            for part in client.read_trained_partitions(version)
+        ]
+
+    indices = range(len(SELECTIONS))
+    with ThreadPoolExecutor(len(indices)) as executor:
+        actual = list(executor.map(partial(select_partitions, "together"), indices))
+    assert actual == [select_partitions("alone", index) for index in indices]
