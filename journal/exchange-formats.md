@@ -2,11 +2,22 @@
 
 This is the design as it was before any of it was built. "Today" means 9c1aceed, and the table names the files that supersede its parts.
 
-| Status | Parts |
-|---|---|
-| Built with changes | Stripes (section 1), rounded scales and limits (2), format 5 and the step (3): [shard-state.md](shard-state.md). Tasks (section 4): [tasks.md](tasks.md). The headroom and the rescaling of decayed weights (section 3): [event-time.md](event-time.md). Temporary numberings (section 1): [feature-space.md](feature-space.md). Feature sets, `OpenAttempt` and the payloads (1 and 2): [feature-sets.md](feature-sets.md) |
-| Built otherwise | A warm start keeps its weights in an hour with many positives, without `CONSTANT_LOSS_SUM`: [docs/algorithm.md](../docs/algorithm.md#notation) |
-| In other files of the [index](README.md) | Dual keys (4); the certificate from one pass, changes for readers, the Newton shift and concurrent jobs (5); one module per loss and the interface (6) |
+| Section | Part | Status | Superseded by |
+|---|---|---|---|
+| 1 to 3 | Stripes, rounded scales and limits, format 5 and the step | Built with changes | [shard-state.md](shard-state.md) |
+| 1, 2 | Feature sets, `OpenAttempt` and the payloads | Built with changes | [feature-sets.md](feature-sets.md) |
+| 1 | Temporary numberings | Built with changes | [feature-space.md](feature-space.md) |
+| 3 | The headroom and the rescaling of decayed weights | Built with changes | [event-time.md](event-time.md) |
+| 3 | A warm start that keeps its weights in an hour with many positives | Built without `CONSTANT_LOSS_SUM` | [docs/algorithm.md](../docs/algorithm.md#notation) |
+| 4 | Labels and selections | Built without the fields of `Plan` | [selections.md](selections.md) |
+| 4 | Tasks | Built without `block_sums`. Backup tasks also take steps | [tasks.md](tasks.md) |
+| 5 | The certificate from one pass | Built with other probes | [one-pass-certificate.md](one-pass-certificate.md) |
+| 5 | Changes for readers | Built without `WeightChanges`: servers compute them on request | [model-delivery.md](model-delivery.md) |
+| 5, 6 | The Newton shift, and one list of frequent features per job | Built | [newton-step.md](newton-step.md) |
+| 5 | Concurrent jobs | Built by plan digest, without `job_id` and `CloseJob` | [concurrent-jobs.md](concurrent-jobs.md) |
+| 6 | One module per loss | Built | `solver/losses/` |
+| 6 | The engine's interface | Built with other names, and without `evaluate_unvisited_rows` | `solver/local/` |
+| Budget | The estimates | Measured | [target-size.md](target-size.md) |
 
 This specifies what leaves a worker or is stored per job. `packed-blocks-format.md` specifies the row engine's blocks,
 numbering and records. [exchange-measurements.md](exchange-measurements.md) has the figures and the rejected options. A part that no prototype ran is marked *untried*.
