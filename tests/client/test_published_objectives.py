@@ -19,9 +19,9 @@ def client():
         yield client
 
 
-def create_correlated_rows():
+def create_correlated_rows(feature_count=1000):
     generator = np.random.default_rng(0)
-    matrix = generator.normal(size=(500, 1)) + generator.normal(size=(500, 1000))
+    matrix = generator.normal(size=(500, 1)) + generator.normal(size=(500, feature_count))
     return matrix, np.resize([0.0, 1.0], 500)
 
 
@@ -33,7 +33,7 @@ def download_models(client, name):
 
 @pytest.mark.parametrize("method", ["anchored", "cocoa+"])
 def test_published_objective_is_at_most_twice_the_constant_objective(client, unique_name, method):
-    rows = create_correlated_rows()
+    rows = create_correlated_rows(4000)  # The Newton step solves a problem with 1,000 features.
     run_job(client, unique_name, rows, loss="squared", l1=0, l2=1e-6, method=method, max_rounds=3)
     for model in download_models(client, unique_name):
         objective = compute_objective(*rows, model.weights, model.intercept, "squared", 0, 1e-6)

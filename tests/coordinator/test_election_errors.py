@@ -8,7 +8,6 @@ from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from tests.consensus.test_restored_history import Operator
 from tests.simulation.cluster import Machine
-from tests.simulation.network import LOST
 from tests.simulation.runner import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -26,7 +25,8 @@ def test_error_of_an_election_is_not_reported_after_a_later_term():
         follower.loop.resume_process()
         await asyncio.sleep(15.0)
         assert leader.node.is_leader
-        cluster.bus.rules.append(lambda source, target, name: LOST if name == "PutBlob" else 0.0)
+        # A lost message could reset its call, and so give the new election an error of its own.
+        cluster.bus.rules.append(lambda source, target, name: 60.0 * (name == "PutBlob"))
         leader.begin_outage(loses_power=False)
         await wait_until(lambda: follower.node._lease.leader_address == "coordinator-1")
         with pytest.raises(UnavailableError, match=r"the cluster has no leader$"):

@@ -53,7 +53,9 @@ def test_the_charts_show_the_history_of_the_selected_job(page, url):
     assert phases == ["assign", "workers", "sum", "step", "fsync", "commit"]
     segments = page.locator(".round").last.locator("rect").all()
     heights = [float(segment.get_attribute("height")) for segment in segments]
-    seconds = [job["round_history"][-1]["phase_seconds"][phase] for phase in phases]
+    # The commit that ends a job cannot store its own duration.
+    phase_seconds = {"commit": 0.0} | job["round_history"][-1]["phase_seconds"]
+    seconds = [phase_seconds[phase] for phase in phases]
     assert heights == pytest.approx([value * sum(heights) / sum(seconds) for value in seconds])
     assert all(requested_url.startswith(f"{url}/") for requested_url in requested_urls)
 

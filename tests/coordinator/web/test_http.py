@@ -190,7 +190,10 @@ def test_a_job_has_its_history_from_after_round(url, certified_version):
     assert [entry["gap"] for entry in job["gap_history"]] == [
         gap for gap in gaps if gap is not None
     ]
-    for entry in (item for item in job["gap_history"] if item["version"] > job["version"] - 3):
+    entries = list(job["gap_history"])
+    if certified_version.next_manifest:  # The certified version has replaced its pass's base.
+        del entries[-2]
+    for entry in (item for item in entries if item["version"] > job["version"] - 3):
         assert get_json(f"{url}{VERSIONS_PATH}/{entry['version']}")["gap"] == entry["gap"]
     suffix = get_json(f"{url}/v1/jobs/{CERTIFIED_JOB}?after_round=2")
     assert suffix["round_history"] == job["round_history"][2:]

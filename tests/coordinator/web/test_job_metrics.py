@@ -54,7 +54,7 @@ def test_round_series_follow_a_resumed_job(url, client, running_job):
     round_count = client.get_job(running_job).job.round_count
     wait_until(lambda: client.get_job(running_job).job.round_count > round_count + 2)
     client.cancel_job(running_job)
-    phases = client.get_job(running_job).rounds[-1].phase_seconds
+    phases = client.get_job(running_job).rounds[-2].phase_seconds
     assert scrape_metrics(url)["dualgap_round_phase_seconds", "workers"] == phases["workers"]
 
 
