@@ -202,9 +202,11 @@ def test_pass_closes_near_the_median_worker_without_a_stalled_one(monkeypatch):
 
 
 def require_evaluation_without_straggler(monkeypatch, factor, seed=0):
-    """Slow down worker-0 in a job's last evaluation, which must end without its complete report,
-    in one attempt, and at most 1.3 rounds later than without it."""
+    """Slow down worker-0 in a job's last evaluation, which must end in one attempt, and at most
+    1.3 rounds later than without it. It may report only if it wins a race with backup tasks."""
     experiment = Experiment(monkeypatch, seed, constants=WITHOUT_PROBES)
+    names = []
+    experiment.cluster.bus.send_observers.append(lambda source, target, name: names.append(name))
 
     async def run_job(name):
         rounds = await experiment.run_job(name)
@@ -220,8 +222,7 @@ def require_evaluation_without_straggler(monkeypatch, factor, seed=0):
         last_ids = {item.attempt_id for item in requests if item.round == requests[-1].round}
         assert requests[-1].phase == "evaluation"
         assert len(last_ids) == 1
-        request, reply = experiment.list_attempts("worker-0")[-1]
-        assert request.attempt_id not in last_ids or reply.completed_fraction < 1
+        assert "RunTask" in names[len(names) - names[::-1].index("RunAttempt") :]
 
     experiment.simulation.run_scenario(run_jobs)
 
