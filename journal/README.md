@@ -45,7 +45,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 
 | File | Subject | Status |
 |---|---|---|
-| [tasks.md](tasks.md) | The deadline of an attempt, and backup tasks for a late worker's rows | Current |
+| [backup-passes.md](backup-passes.md) | Forecasts from progress, and backup tasks that take steps | Current |
+| [tasks.md](tasks.md) | The deadline of an attempt, and backup tasks for a late worker's rows | Current, except for what backup-passes.md replaces |
 | [shares.md](shares.md) | Shares, evictions, spare copies and which blocks move | Current |
 | [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Stripes are current; the rest is replaced by shares.md and tasks.md |
 | [concurrent-jobs.md](concurrent-jobs.md) | Several jobs at once: state, admission, priorities and measurements | Current |

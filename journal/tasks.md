@@ -1,6 +1,7 @@
 # Tasks, and one deadline for an attempt
 
 This replaces the rules of [scheduling.md](scheduling.md) for what happens inside an attempt.
+[backup-passes.md](backup-passes.md) has since replaced its predicted limits and interrupted scans, and lets backup tasks take steps.
 
 ## Problem
 

@@ -33,6 +33,11 @@ def create_times(seconds, worker_count, last_weight=1.0, probes=("probe",)):
     return times
 
 
+def record_heartbeats(times, owner_id, progress, time):
+    for _ in range(2):
+        times.record_progress(owner_id, replace(progress), time)
+
+
 def compute_deadlines(*arguments, **options):
     return create_times(*arguments, **options).compute_deadlines()
 
@@ -76,15 +81,35 @@ def test_worker_with_more_rows_gets_more_time():
 )
 def test_forecast_follows_the_recent_speed(seconds, fraction, row_seconds, expected):
     times = create_times([10.0] * 7, 64)
-    times.record_progress("63", TaskProgress(ATTEMPT_ID, seconds, fraction, row_seconds), 10.0)
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, seconds, fraction, row_seconds), 10.0)
     assert times.forecast_owners(10.0) == {"63": pytest.approx(expected)}
+
+
+def test_single_slow_heartbeat_makes_nobody_late():
+    times = create_times([10.0] * 7, 64)
+    times.record_progress("63", TaskProgress(ATTEMPT_ID, (2.0, 8.0), 0.9, 30.0), 10.0)
+    assert not times.forecast_owners(10.0)
+    times.record_progress("63", TaskProgress(ATTEMPT_ID, (2.0, 8.3), 0.95, 6.0), 10.3)
+    assert times.forecast_owners(10.3) == {"63": pytest.approx(12.6)}
 
 
 def test_no_forecast_precedes_a_tenth_of_the_reports_or_follows_an_obstruction():
     for times in create_times([10.0] * 6, 64), (obstructed := create_times([10.0] * 7, 64)):
         obstructed.record_obstruction(6.0)
-        times.record_progress("63", TaskProgress(ATTEMPT_ID, (10.0,)), 10.0)
+        record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (10.0,)), 10.0)
         assert not times.forecast_owners(10.0)
+
+
+def test_progress_of_most_owners_exposes_a_straggler_before_any_report():
+    times = create_times([], 64)
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (2.0, 4.0), 0.1, 40.0), 6.0)
+    for index in range(33):
+        assert not times.forecast_owners(6.0)
+        record_heartbeats(times, str(index), TaskProgress(ATTEMPT_ID, (2.0, 4.0), 0.5, 8.0), 6.0)
+    forecast = times.forecast_owners(6.0)
+    assert (forecast["0"], forecast["63"]) == (10.0, 42.0)
+    free_times = times.compute_free_times(map(str, range(32)), forecast, 6.0)
+    assert 20 < times.plan_backups(1.0, 1.0, free_times).end_time < 22
 
 
 def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():

@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -25,9 +25,11 @@ BACKUP_COST = 2.0
 # Backup tasks load the servers, so they must be expected to save this fraction of the median time.
 # The second applies before two thirds have reported: on shared cores, the others then speed up.
 MIN_GAIN, MIN_EARLY_GAIN = 0.2, 1.0
-# Forecasts start once this fraction of the owners has reported. One with less than the second
+# The reports of this fraction of the owners give the typical times. One with less than the second
 # fraction of the median work says little about the others' times.
 MIN_REPORTED_FRACTION, MIN_TYPICAL_WORK = 0.1, 0.5
+# Until then, so does the progress of most owners, from this fraction of their rows on.
+MIN_TYPICAL_PROGRESS = 0.5
 # Among fewer owners, backup tasks cost a pass more than omitted rows, unless it may end the job.
 MIN_BACKUP_PASS_OWNER_COUNT = 16
 
@@ -75,13 +77,14 @@ class AttemptTimes:
         self._owner_seconds: list[float] = []
         self._backup_seconds: list[float] = []
         self._reported_stages: list[StageSeconds] = []
+        self._running_stages: dict[str, StageSeconds] = {}
         self._typical: StageSeconds | None = None
         # The last two heartbeats of each owner, and their times.
         self._progress: dict[str, list[tuple[TaskProgress, float]]] = {}
         self._start_times: dict[str, float] = {}
         self._backup_work: dict[str, float] = {}
-        self._report_times: dict[str, float] = {}
-        self._obstruction_time = 0.0
+        self._added_work = defaultdict[str, float](float)
+        self._last_report_time = self._obstruction_time = 0.0
 
     def record_neighbors(self, neighbors: Mapping[str, set[str]]) -> None:
         """Note the workers that other jobs use now."""
@@ -97,21 +100,29 @@ class AttemptTimes:
 
     def record_start(self, task_id: str, time: float, work: float) -> None:
         self._start_times[task_id], self._backup_work[task_id] = time, work
+        self._added_work[self._attempt.tasks[task_id].worker_id] += BACKUP_COST * work
 
     def record_progress(self, owner_id: str, progress: TaskProgress, time: float) -> None:
         if not (last := self._progress.get(owner_id, [])[-1:]) or last[0][0] is not progress:
             self._progress[owner_id] = [*last, (progress, time)]
+            if (
+                progress.fraction >= MIN_TYPICAL_PROGRESS
+                and (work := self._work[owner_id]) >= MIN_TYPICAL_WORK
+            ):
+                stages = StageSeconds(progress.seconds[0], progress.row_seconds, 0.0)
+                self._running_stages[owner_id] = stages.multiply_seconds(1 / work)
+                self._typical = None
 
     def record_report(self, task_id: str, time: float) -> None:
         if (result := self._attempt.reports.get(task_id)) is None:
-            self._backup_seconds.append(time - self._get_start_time(task_id))
+            self._backup_seconds.append(time - self._start_times[task_id])
         else:
             stages = split_stages(result)
             self._owner_seconds.append(max(time, sum(stages)))
             if (work := self._work[task_id]) >= MIN_TYPICAL_WORK:
                 self._reported_stages.append(stages.multiply_seconds(1 / work))
                 self._typical = None
-        self._report_times[self._attempt.tasks[task_id].worker_id] = time
+        self._last_report_time = time
 
     def record_obstruction(self, time: float) -> None:
         """Workers may be waiting for a server, so none is late before twice this time."""
@@ -123,7 +134,10 @@ class AttemptTimes:
         if count - len(pending) < count_quorum(count):
             return Deadlines()
         missing = [key for key in attempt.groups if key not in attempt.reports] or [*attempt.groups]
-        weights = (max(1.0, self._work[key]) * (1 + self.job_counts[key]) for key in missing)
+        weights = (
+            (max(1.0, self._work[key]) + self._added_work[key]) * (1 + self.job_counts[key])
+            for key in missing
+        )
         median = self._estimate_median(len(pending)) * max(weights, default=1.0)
 
         def compute_late_time(missing_count: int) -> float:
@@ -133,7 +147,7 @@ class AttemptTimes:
         if not self.allows_backups and attempt.request.parameters.kind != StepKind.REPAIR:
             deadline = compute_deadline(median, len(pending), count)
             # The pending workers learn their time limit only with the last report of another.
-            close_time = max(deadline, *self._report_times.values(), 0.0) + deadline - median
+            close_time = max(deadline, self._last_report_time) + deadline - median
             close_time += typical.sending if (typical := self._get_typical_stages()) else 0.0
             # No time limit interrupts the preparation of moved blocks.
             close_time *= 1 + any(map(attempt.has_moved_blocks, pending))
@@ -142,7 +156,7 @@ class AttemptTimes:
         missing_count = min(count - 1, len(attempt.groups) - len(attempt.reports))
         close_time = TIMEOUT_FACTOR * compute_late_time(missing_count)
         if self._backup_seconds:  # Closing would also discard the finished ones.
-            close_time = max(close_time, max(self._report_times.values()) + median)
+            close_time = max(close_time, self._last_report_time + median)
         return Deadlines(
             compute_late_time(len(pending)) if pending else math.inf,
             max(close_time, self._timing.get_stall_seconds()),
@@ -164,7 +178,7 @@ class AttemptTimes:
         return {
             key: min(estimate_end_time(key, *sample) for sample in samples)
             for key, samples in self._progress.items()
-            if key in self._attempt.pending_tasks
+            if len(samples) == 2 and key in self._attempt.pending_tasks
         }
 
     def estimate_unreported_stages(self) -> dict[str, StageSeconds]:
@@ -210,26 +224,33 @@ class AttemptTimes:
         return self._work.get(owner_id, 1.0)
 
     def list_late_backups(self, time: float) -> list[str]:
-        """A worker runs its tasks in turn, and loads them together, so each extends the timeout."""
+        """A worker runs its backup tasks together, so each extends the timeout."""
         attempt = self._attempt
         task_ids = [key for key in attempt.pending_tasks if key not in attempt.groups]
         if len(self._backup_seconds) >= max(1, len(task_ids)):
             timeout = TIMEOUT_FACTOR * max(self._backup_seconds) + NOISE_SECONDS
         else:
-            timeout = max(self._timing.get_stall_seconds(), self._estimate_median(0))
+            timeout = max(
+                self._timing.get_stall_seconds(), TIMEOUT_FACTOR * self._estimate_median(0)
+            )
         counts = Counter(attempt.tasks[key].worker_id for key in task_ids) + self.job_counts
         return [
             key
             for key in task_ids
             if attempt.tasks[key].worker_id not in attempt.pending_tasks
             and time > 2 * self._obstruction_time
-            and time - self._get_start_time(key) > timeout * counts[attempt.tasks[key].worker_id]
+            and time - self._start_times[key] > timeout * counts[attempt.tasks[key].worker_id]
         ]
 
     def _get_typical_stages(self) -> StageSeconds | None:
-        reported = self._reported_stages
-        if self._typical is None and len(reported) >= MIN_REPORTED_FRACTION * len(self._work) > 0:
-            self._typical = StageSeconds(*map(statistics.median, zip(*reported, strict=True)))
+        """Before enough reports, use the progress once most owners are far enough."""
+        stages = self._reported_stages
+        if not stages or len(stages) < MIN_REPORTED_FRACTION * len(self._work):
+            stages = list(self._running_stages.values())
+            if 2 * len(stages) <= len(self._work):
+                return None
+        if self._typical is None:
+            self._typical = StageSeconds(*map(statistics.median, zip(*stages, strict=True)))
         return self._typical
 
     def _estimate_backup_seconds(self) -> float:
@@ -244,7 +265,3 @@ class AttemptTimes:
         if 0 <= index < len(ordered):
             return ordered[index]
         return max([self._timing.get_round_seconds(), *ordered])
-
-    def _get_start_time(self, task_id: str) -> float:
-        worker_id = self._attempt.tasks[task_id].worker_id
-        return max(self._start_times[task_id], self._report_times.get(worker_id, 0.0))

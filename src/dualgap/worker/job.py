@@ -62,6 +62,7 @@ class WorkerJob:
         self._sending_seconds = 0.0
         self._preparation = TaskSet()
         self._last_control: AttemptControl | None = None
+        self._backup_lock = asyncio.Lock()
 
     async def load_blocks(self, request: LoadBlocks) -> int:
         """Return the stored size of the blocks that were not in memory."""
@@ -91,7 +92,8 @@ class WorkerJob:
         if not request.blocks:
             return await self.run_attempt(control)
         store, exchange = self._store.create_temporary_store(), ShardExchange(self._context, True)
-        store.lock = self._store.lock  # Tasks load concurrently, but each scan uses all threads.
+        # Backup tasks compute in turn, but beside the worker's own, which hides their transfers.
+        store.lock = self._backup_lock
         job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem)
         job._blocks = {block.block_id: block for block in request.blocks}
         with contextlib.closing(store):

@@ -77,13 +77,11 @@ class RowStore:
         shared.stores.append(self)
 
     def create_temporary_store(self) -> "RowStore":
-        """Return an empty store with the same threads, and the remaining memory."""
+        """Return an empty store with its own threads, and the remaining memory."""
         shared = self._shared
         remaining = max(1, shared.memory_byte_count - self._estimate_required_bytes())
         rows = SharedRows(shared.cache, shared.thread_count, remaining)
-        store = RowStore(self._context, self._blobs, rows)
-        store.threads = self.threads
-        return store
+        return RowStore(self._context, self._blobs, rows)
 
     def close(self) -> None:
         """Release everything. A running call keeps its solver until it returns."""

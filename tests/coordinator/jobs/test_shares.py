@@ -151,6 +151,24 @@ def test_rows_of_killed_workers_miss_one_pass(experiment, count):
     experiment.run_during_job(kill_workers)
 
 
+def test_blocks_of_killed_workers_go_to_those_that_have_finished_their_pass(monkeypatch):
+    async def kill_workers():
+        round_number = await experiment.wait_for_attempt()
+        for machine in experiment.cluster.list_machines("worker")[:2]:
+            machine.begin_outage(loses_power=False)
+        await wait_until(lambda: experiment.load_counts)
+        key_count = sum(map(len, list_cached_keys(experiment)))
+        await experiment.wait_for_rounds(3)
+        rounds = experiment.states[-1].list_rounds(experiment.get_job())
+        assert not any(record.unevaluated_block_count for record in rounds[round_number - 1 :])
+        assert sum(map(len, list_cached_keys(experiment))) <= key_count + EQUAL_COUNT / 2
+
+    monkeypatch.setattr("dualgap.scheduling.deadlines.MIN_BACKUP_PASS_OWNER_COUNT", 0)
+    monkeypatch.setitem(ENDLESS, "method", "anchored")
+    experiment = ShareExperiment(monkeypatch, seed=0)
+    experiment.run_during_job(kill_workers)
+
+
 def test_stopping_worker_hands_over_its_blocks_and_no_pass_omits_a_row(experiment):
     async def stop_worker():
         start_time = experiment.cluster.scheduler.time

@@ -123,6 +123,7 @@ class AttemptRunner:
         median = statistics.median_low(work.values() or [1.0])
         work = {key: value / median for key, value in work.items()}
         times = AttemptTimes(attempt, self._timing, work, len(owned))
+        self._pool.has_backup_pass = attempt.request.phase == "pass" and times.allows_backups
         runner = TaskRunner(
             self._term,
             self._pool,

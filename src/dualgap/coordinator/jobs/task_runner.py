@@ -290,6 +290,8 @@ class TaskRunner:
             self._times.record_report(task_id, seconds := self._get_elapsed_seconds())
             self._reported_owner_ids.add(attempt.tasks[task_id].owner_id)
             if not is_owner:
+                if worker_id in pool.workers:  # The blocks stay on its disk.
+                    pool.scheduler.add_copies(worker_id, reply.evaluated_block_ids)
                 phases = " ".join(f"{key}={item:.2f}" for key, item in reply.phase_seconds.items())
                 logger.debug("backup_task_ended task=%s seconds=%.2f %s", task_id, seconds, phases)
             self._term.membership.record_sent_bytes(worker_id, reply.sent_byte_count)

@@ -49,7 +49,7 @@ class WorkerPool:
     """manifest must be kept at the job's last commit, because loads read its duals.
 
     The worker of each of cached_groups probably has the group's blocks. changes is notified when
-    a wait may be over.
+    a wait may be over. has_backup_pass means that backup tasks run the blocks of a lost owner.
     """
 
     def __init__(
@@ -92,6 +92,8 @@ class WorkerPool:
         self._attempt_time, self._attempt_fractions = 0.0, dict[str, float]()
         # The start time of the first attempt that each worker has missed since its last report.
         self._missed_times: dict[str, float] = {}
+        # Loads would fetch the same rows as those tasks, and duals that they are about to replace.
+        self.has_backup_pass, self._deferral_end_time = False, 0.0
         self._consecutive_errors = Counter[str]()
         self._evicted_ids: set[str] = set()
         self._joining_ids: set[str] = set()  # Idle workers that are loading their shares.
@@ -180,6 +182,7 @@ class WorkerPool:
 
     def finish_attempt(self, attempt: Attempt, attempt_times: AttemptTimes) -> None:
         """Update the shares from a closed attempt. Blocks may start to move."""
+        self.has_backup_pass, self._deferral_end_time = False, 0.0
         members, quorum = self._term.membership.members, max(1, count_quorum(len(attempt.groups)))
         deadline_seconds = self._timing.get_deadline_seconds()
         share_sum, times = sum(self.shares.values()), dict[str, AttemptTime]()
@@ -227,7 +230,8 @@ class WorkerPool:
         for worker_id in list(self.workers):
             self._check_worker(worker_id, deadline_seconds)
         self._admit_workers()
-        if self._needs_plan and self.workers and self._is_membership_settled():
+        is_due = self._needs_plan and membership.time >= self._deferral_end_time
+        if is_due and self.workers and self._is_membership_settled():
             self._needs_plan = False
             self._update_shares()
             self._update_targets()
@@ -301,6 +305,8 @@ class WorkerPool:
         member = membership.members.get(worker_id)
         if member is None or member.identity is not identity or member.has_exited:
             self._evict_worker(worker_id, "it has exited")
+            if self.has_backup_pass and not self._deferral_end_time:
+                self._deferral_end_time = membership.time + deadline_seconds
         elif worker_id in membership.drained_nodes or worker_id in membership.cut_off_ids:
             self._evict_worker(worker_id, "it is drained or cut off")
         elif (
