@@ -78,7 +78,7 @@ class Scan:
         assert self.attempt.accept_report(task_id, replace(report, completed_fraction=fraction))
 
 
-@pytest.mark.parametrize("phase", ["statistics", "evaluation"])
+@pytest.mark.parametrize("phase", ["statistics", "pass", "evaluation"])
 @pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
 def test_each_block_is_included_once_in_any_order(phase, order):
     scan = Scan(phase)
@@ -91,23 +91,25 @@ def test_each_block_is_included_once_in_any_order(phase, order):
         assert scan.attempt.has_missing_blocks() == (count == 1 and index != 0)
 
 
-@pytest.mark.parametrize(
-    ("phase", "is_divided", "missing_ids"),
-    [
-        ("evaluation", False, [1, 2, 3]),
-        ("evaluation", True, [0, 1, 2, 3]),
-        ("statistics", False, [0, 1, 2, 3]),
-    ],
-)
-def test_interrupted_scan_counts_only_in_an_undivided_evaluation(phase, is_divided, missing_ids):
+@pytest.mark.parametrize("phase", ["statistics", "evaluation"])
+def test_interrupted_scan_does_not_count(phase):
     scan = Scan(phase)
-    if is_divided:
-        scan.divide_task()
     scan.send_report("a", block_count=1)
-    assert scan.attempt.list_missing_blocks("a") == missing_ids
+    scan.attempt.close()
+    assert scan.attempt.list_missing_blocks("a") == [0, 1, 2, 3]
     assert list(scan.attempt.reports) == ["a"]
 
 
-def test_only_an_owner_takes_steps(attempt):
-    with pytest.raises(AssertionError):
-        attempt.add_task(Task("b", "a", GROUPS["a"]))
+@pytest.mark.parametrize("is_interrupted", [False, True])
+@pytest.mark.parametrize("finished_count", range(3))
+def test_pass_includes_all_backup_tasks_of_an_owner_or_none(finished_count, is_interrupted):
+    scan = Scan("pass")
+    task_ids = scan.divide_task()
+    if is_interrupted:
+        scan.send_report("a", block_count=0)
+    for task_id in task_ids[:finished_count]:
+        scan.send_report(task_id)
+    scan.attempt.close()
+    is_replaced = finished_count == len(task_ids)
+    assert list(scan.attempt.included) == (task_ids if is_replaced else ["a"] * is_interrupted)
+    assert list(scan.attempt.list_replacements()) == ["a"] * is_replaced
