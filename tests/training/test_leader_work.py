@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock, patch
 import numpy as np
 import pytest
 
-from dualgap.coordinator.state.term import BlockTableCache
+from dualgap.coordinator.state.term import _TableCache
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.rows.summary import merge_summaries
 from dualgap.runtime.concurrency import SLICE_WORK
@@ -34,7 +34,7 @@ def create_table(block_count):
 
     def run_callbacks():
         with patch("dualgap.checkpoints.committed_state.read_block_lists", read_block_lists):
-            for _ in BlockTableCache(None)._create_table(plan).__await__():
+            for _ in _TableCache(None, 1)._create_table(plan).__await__():
                 yield len(blocks.blocks)
 
     return run_callbacks()

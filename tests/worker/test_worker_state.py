@@ -275,5 +275,7 @@ def test_defect_commits_wrong_sums_without_verification(monkeypatch):
     omit_blocks_from_numbering(monkeypatch)
     for module in block_scanner, pass_runner:
         monkeypatch.setattr(module, "check_chunk", lambda *_: None)
+    flush_buckets = block_scanner.flush_buckets
+    monkeypatch.setattr(block_scanner, "flush_buckets", lambda *items: flush_buckets(*items) | True)
     with pytest.raises(Violation, match="sums differ"):
         run_job()
