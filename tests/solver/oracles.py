@@ -161,6 +161,8 @@ class Reference:
         assert ((minimum <= duals) & (duals <= upper)).all()
         (mantissas, exponents), bits = np.frexp(self.rows.weights), self.job.problem.limit_bits
         truncated = np.ldexp(np.floor(mantissas * 2.0**bits), exponents - bits)
+        is_tiny = self.rows.weights * self.job.problem.scales.limit_scale < 4
+        truncated = np.where(is_tiny, self.rows.weights, truncated)
         return duals, *self._compute_limits(truncated), upper + lower
 
     def _compute_limits(self, weights):

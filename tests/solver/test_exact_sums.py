@@ -5,17 +5,20 @@ from fractions import Fraction
 import msgspec
 import numpy as np
 import pytest
+from scipy import sparse
 
 from dualgap.errors import FormatVersionError
 from dualgap.model.objective import LOSSES
+from dualgap.rows.matrices import create_rows
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
+from dualgap.solver.controller import rules
 from dualgap.solver.local import feature_space, pass_runner
 from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.shard.encoding import FORMAT_VERSION, decode_shard_state
 from dualgap.solver.shard.state import MODEL_PART
 from tests.solver.oracles import Reference
-from tests.solver.random_jobs import TRAITS, Job, create_data
+from tests.solver.random_jobs import TRAITS, Data, Job, create_data
 
 
 def check_rounds(job, round_count, run_round=None):
@@ -31,6 +34,18 @@ def check_rounds(job, round_count, run_round=None):
 @pytest.mark.parametrize("loss", LOSSES)
 def test_sums_are_exact_on_unusual_rows(loss, trait):
     check_rounds(Job(create_data(loss, [trait], column_count=300), loss, 0.1, 0.1), 3)
+
+
+def test_features_of_rates_with_tiny_weights_have_columns(monkeypatch):
+    """Decay gives some rows dual limits of one unit, and a REPAIR step has a quantum of 1."""
+    monkeypatch.setattr(rules, "convert_quantum", lambda *_: 1)
+    indices = np.arange(1000)
+    labels = np.where(indices % 2, indices % 10 == 1, 0.5)
+    weights = np.where(indices % 2, 1.0, 2.0 ** np.linspace(-50, -44, len(indices)))
+    rows = create_rows(sparse.eye_array(len(indices), format="csr"), labels, weights)
+    job = Job(Data({0: rows}, len(indices), {0: (1.0, 1.0)}), "logistic", worker_count=1, gap=1e-12)
+    check_rounds(job, 3)
+    assert (abs(job.head.duals[0]) == 1).any()
 
 
 @pytest.mark.parametrize("loss", LOSSES)

@@ -73,6 +73,9 @@ SCRATCH = _TERMS + SUM_COUNT * BATCH_SIZE
 SCRATCH_FIELDS = range(SCRATCH, FIELD_COUNT * BATCH_SIZE, BATCH_SIZE)
 # transform_dense skips the zeros of a batch with more columns and a smaller fraction of nonzeros.
 _MIN_WIDE_COLUMN_COUNT, _MAX_SPARSE_FRACTION = 64, 0.25
+# Truncating a smaller scaled weight could make both limits of a rate 0. Its features would then
+# have no columns in the shards, although its dual can change.
+_MIN_TRUNCATED_WEIGHT = 4.0
 
 
 class RowSettings(NamedTuple):
@@ -178,8 +181,9 @@ def _subtract_exactly(left: float, right: float) -> tuple[float, float]:
 @compile_inline_kernel
 def compute_summed_limits(settings: RowSettings, batch: Floats, index: int) -> tuple[float, float]:
     """Return the limits for Problem.limit_bits. They are within LOWER and UPPER, so feasible."""
-    weight = truncate_weight(batch[WEIGHT + index], settings.limit_bits)
-    return compute_dual_limits(settings.loss, batch[LABEL + index], weight * settings.limit_scale)
+    weight = batch[WEIGHT + index] * settings.limit_scale
+    weight = max(truncate_weight(weight, settings.limit_bits), min(weight, _MIN_TRUNCATED_WEIGHT))
+    return compute_dual_limits(settings.loss, batch[LABEL + index], weight)
 
 
 @compile_inline_kernel
