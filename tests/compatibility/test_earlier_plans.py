@@ -35,4 +35,4 @@ def test_active_job_with_wrong_class_labels_fails(monkeypatch):
         job_runner, "find_manifest", AsyncMock(return_value=(Mock(has_verified_sums=False), plan))
     )
     with pytest.raises(NotCertifiedError, match=r"its rows have \(0.1, 0.9\); train"):
-        asyncio.run(job_runner.create_job_runner(Mock(), Mock()))
+        asyncio.run(job_runner.create_job_runner(Mock(), Mock(), Mock()))
