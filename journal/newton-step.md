@@ -44,6 +44,7 @@ Figures are single runs in one process, on a loaded machine. Fractions interpola
 | A faster fall of `rho_scale` | `F` freezes: the lasso by advertiser and by region stayed uncertified, or took a third more rounds |
 | A cap of 0.3 on the limit; a limit a third as high | By advertiser, 80: 42 to 59; to 57 |
 | Hinge with a fixed damping of 4 or 5, or twice the anchor's damping | frappe 95 to 42 or 45, but 10% to 25% more on the others |
+| A ridge of three sampled rows, whatever their length | Bug: 500 dense rows with 2,000 columns, of which the sample had 65%, diverged to an objective of 2e7. With a term for the rows' overlap they take 12 rounds, against 39 without the step |
 | The first search, with a step size that was too large | Mostly a random walk over 236 pairs of runs. It still found the whole step. That for hinge loss, with 47 pairs, took one job from 48 to 83, and its `bias` and `movement_weight` were reverted |
 | `first_gain` 0.7 in a warm start | 4% to 6% less gap after one pass, but up to 3 more rounds with an unscaled counter |
 

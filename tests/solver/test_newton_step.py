@@ -58,6 +58,17 @@ def test_sampled_hessian_with_its_errors_underestimates_no_direction_by_half(mon
     assert 1 < np.linalg.eigvals(np.linalg.solve(bound, expected)).real.max() < 2
 
 
+def test_sample_with_fewer_rows_than_columns_does_not_overshoot(monkeypatch):
+    monkeypatch.setattr(hessian, "_MAX_ROW_COUNT", 100)
+    generator = np.random.default_rng(0)
+    matrix = generator.normal(size=(200, 1)) + generator.normal(size=(200, 500))
+    rows = create_rows(matrix, np.arange(200) % 2.0)
+    job = create_job([rows], Objective("squared", 0.0, 1e-6, True), 1)
+    records = list(job.run_rounds(60))[1:]
+    assert records[-1].is_certified
+    assert max(record.bounds.primal for record in records) < 2 * job.problem.constant_loss
+
+
 def test_sampled_rows_of_a_few_blocks_have_their_own_duals(monkeypatch):
     """Each block is one tile, whose row weights identify it."""
     monkeypatch.setattr(hessian, "_MAX_ROW_COUNT", 160)

@@ -60,7 +60,9 @@ def estimate_hessian(problem: Problem, samples: Sequence[bytes], scales: Singles
     # A sampled row stands for other rows of this total weight.
     other_weight = problem.weight_sum * (1 / max(1, len(weights)) - 1 / problem.row_count)
     omitted = np.maximum(0.0, _MIN_SAMPLED_FRACTION * square_sums - sampled_sums)
-    omitted += _UNSAMPLED_ROW_COUNT * max(0.0, other_weight) * mean_squares
+    # Two long rows share this many columns, which multiplies the curvature of an omitted one.
+    overlap = (len(rows.columns) / max(1, len(weights))) ** 2 / max(1, len(matrix))
+    omitted += (_UNSAMPLED_ROW_COUNT + overlap) * max(0.0, other_weight) * mean_squares
     return Hessian(matrix, problem.curvature * omitted + _MIN_ERROR * matrix.diagonal())
 
 
