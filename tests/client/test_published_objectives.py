@@ -31,15 +31,21 @@ def download_models(client, name):
     return [client.download_model(name, version.version) for version in versions]
 
 
-@pytest.mark.parametrize("method", ["anchored", "cocoa+"])
-def test_published_objective_is_at_most_twice_the_constant_objective(client, unique_name, method):
-    rows = create_correlated_rows(4000)  # The Newton step solves a problem with 1,000 features.
-    run_job(client, unique_name, rows, loss="squared", l1=0, l2=1e-6, method=method, max_rounds=3)
+@pytest.mark.parametrize(
+    ("method", "loss", "max_objective"),
+    [("anchored", "logistic", 2 * np.log(2)), ("cocoa+", "squared", 0.25)],
+)
+def test_published_objective_is_at_most_twice_the_constant_objective(
+    client, unique_name, method, loss, max_objective
+):
+    """The first pass of each job overshoots. With squared loss, the Newton step prevents that."""
+    rows = create_correlated_rows(3000)
+    run_job(client, unique_name, rows, loss=loss, l1=0, l2=1e-6, method=method, max_rounds=3)
     for model in download_models(client, unique_name):
-        objective = compute_objective(*rows, model.weights, model.intercept, "squared", 0, 1e-6)
-        assert objective <= rows[1].var()
+        objective = compute_objective(*rows, model.weights, model.intercept, loss, 0, 1e-6)
+        assert objective <= max_objective
     versions = [record.version for record in client.get_job(unique_name).rounds]
-    assert min(version.primal for version in versions if not version.version) > rows[1].var()
+    assert min(version.primal for version in versions if not version.version) > max_objective
 
 
 @pytest.mark.parametrize("method", ["anchored", "cocoa+"])

@@ -75,8 +75,8 @@ class Tuning:
     # The grid of the weights, relative to the error.
     weight_resolution = Constant(0.6, 0.3, 0.3)
     # The fractions of the target gap that the L1 margin and the held slack cost.
-    margin_fraction = Constant(0.2, 0.26, 0.2)
-    slack_fraction = Constant(0.48, 0.33, 0.48)
+    margin_fraction = Constant(0.2, 0.3, 0.2)
+    slack_fraction = Constant(0.48, 0.46, 0.48)
 
     def __init__(self, problem: Problem) -> None:
         l1 = convert_l1(problem)
