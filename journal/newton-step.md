@@ -34,7 +34,7 @@ Figures are single runs in one process, on a loaded machine. Fractions interpola
 | Hinge: no limit on few rows | With it, hard inputs took 1.3 to 1.6 times the rounds |
 | Hinge: a larger `rho_scale` while `F` exceeds `R` | frappe on 64 workers: 95 to 61; two others equal |
 | A ridge while workers are absent | 8,000 rows with 30% absent diverged to `F` = 300 without it. The feedback's estimate is per column, and the step amplifies its error along collinear ones. A ridge 20 times larger took 25 rounds to 42 |
-| The first `rho_scale` 1.8 to 0.7 | Six jobs: 31.4 to 29.8 |
+| The first `rho_scale` 1.8 to 0.7 | Six jobs on 32 to 80 workers: 31.4 to 29.8, but three on 20 workers 24.5 to 31.8. So it now falls from 1.8 at 20 threads to 0.7 at 400 |
 | Slack held at 0.46 of the target instead of 0.33, and a margin of 0.3 instead of 0.26 | The lasso by advertiser on 400 workers: a gap of 2e-3 in round 70, to 65 rounds. Its slack stayed near 4.5e-5, which no small tuning job showed. That seed thus chose the value. criteo with L1 46 to 40; four others 0 to 4 fewer |
 | A low `hessian_fraction` of at most `2 * sqrt(l2 / H)`; no peak if `F` is about to meet the target | No loss in the miniature at a fortieth of that limit. They are for 8.4e9 rows, where 0.04 leaves a column term far above the target |
 

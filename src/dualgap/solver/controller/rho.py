@@ -18,6 +18,8 @@ from dualgap.solver.problem import Problem
 # The first hessian_fraction of a warm start, and the limit of a low one relative to sqrt(l2 / H).
 _WARM_FRACTION, _LOW_FRACTION_RATIO = 0.04, 2.0
 _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
+# With more threads, the first rho_scale of a cold start grows more slowly.
+_MAX_COLD_THREAD_COUNT = 20
 # The cycle of hessian_fraction, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
 _MAX_PEAK = 2.5
@@ -57,7 +59,10 @@ def choose_first_scale(
     row_scale = thread_count * (columns.ratio_sum + dense_sum) / problem.row_count
     ratio = _MIN_PENALTY_RATIO + (problem.l2 + convert_l1(problem)) ** power / row_scale
     scale: float = row_scale * ratio**_PENALTY_EXPONENT
-    return scale * (tuning.warm_rho if is_warm else tuning.cold_rho)
+    reduction = math.pow(
+        min(1.0, _MAX_COLD_THREAD_COUNT / thread_count), tuning.cold_thread_exponent
+    )
+    return scale * (tuning.warm_rho if is_warm else tuning.cold_rho * reduction)
 
 
 def choose_first_fraction(problem: Problem, is_warm: bool) -> float:

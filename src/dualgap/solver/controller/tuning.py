@@ -31,7 +31,8 @@ class Tuning:
 
     # See rho.py. The values of rho are relative.
     rho_exponent = Constant(0.5, 0.53, 0.55)
-    cold_rho = Constant(1.8, 0.7, 1.7)
+    cold_rho = Constant(1.8, 1.8, 1.7)
+    cold_thread_exponent = Constant(0.0, 0.315, 0.0)
     warm_rho = Constant(0.45, 0.12, 2.8)
     cold_fraction = Constant(0.2, 0.05, 0.2)
     # The lower limit of hessian_fraction, relative to compute_unit_fraction. It is halved at the
