@@ -25,6 +25,7 @@ def create_table(block_counts, row_counts=25_000, first_key=0):
         partitions,
         np.full(len(rows), None),
         np.zeros(len(rows), np.uint64),
+        150 * rows,
     )
 
 

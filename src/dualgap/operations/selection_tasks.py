@@ -336,10 +336,11 @@ def _join_matches(
 def _create_reference(
     block: Block, row_count: int, nonzero_count: int, row_filter: RowFilter
 ) -> BlockReference:
-    if row_count == block.reference.row_count:
-        row_filter = replace(row_filter, conditions=())
+    location, source_row_count = block.reference.location, block.reference.row_count
+    if row_count == source_row_count:
+        row_filter, source_row_count = replace(row_filter, conditions=()), 0
     needed = None if row_filter == RowFilter() else row_filter
-    return BlockReference(block.reference.location, row_count, nonzero_count, needed, block.key)
+    return BlockReference(location, row_count, nonzero_count, needed, block.key, source_row_count)
 
 
 def _summarize_selection(rows: Rows, label_index: int) -> RowTotals:

@@ -25,6 +25,7 @@ class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False, omi
     """An encoded block inside a segment blob, or those of its rows that row_filter selects.
 
     source_key is set if the block belongs to another block list, and is the key that it has there.
+    source_row_count is its row count there, if row_filter omits rows.
     """
 
     location: BlobRange
@@ -32,6 +33,7 @@ class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False, omi
     nonzero_count: int
     row_filter: RowFilter | None = None
     source_key: int = 0
+    source_row_count: int = 0
 
 
 class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -356,6 +358,10 @@ class Job(msgspec.Struct, frozen=True):
     @property
     def target_gap(self) -> float:
         return self.options.gap or NOMINAL_GAP
+
+    @property
+    def is_starting(self) -> bool:
+        return self.state == "queued" and self.wait_reason is None
 
     @property
     def is_active(self) -> bool:

@@ -200,19 +200,27 @@ def finish_job(
 
 
 def set_wait_reason(root: Root, job_id: str, reason: str | None, elapsed_seconds: float) -> Root:
-    """Begin, continue or, with None, end a wait. A job stays queued until its first round."""
+    """Begin, continue or, with None, end a wait."""
     job = find_job(root, job_id)
     if job is None or not job.is_active or job.wait_reason == reason:
         return root
     seconds = max(0.0, elapsed_seconds - job.elapsed_seconds)
     job = replace(
         job,
-        state="running" if job.round_count and reason is None else "queued",
+        state="running" if reason is None else "queued",
         elapsed_seconds=job.elapsed_seconds + seconds,
         queued_seconds=job.queued_seconds + (seconds if job.wait_reason else 0.0),
         wait_reason=reason,
     )
     return replace_job(root, job)
+
+
+def start_job(root: Root, job_id: str) -> Root:
+    """Show that an admitted job is running, although it has not committed a round."""
+    job = find_job(root, job_id)
+    if job is None or not job.is_starting:
+        return root
+    return replace_job(root, replace(job, state="running"))
 
 
 def sample_rounds(rounds: Iterable[RoundRecord], last_round: int) -> tuple[RoundRecord, ...]:

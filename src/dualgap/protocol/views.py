@@ -34,9 +34,7 @@ def get_node_state(node: NodeStatus | MetadataNodeStatus) -> NodeState:
 
 def get_wait_reason(job: Job) -> str | None:
     """Return why job is queued. The part before the colon is one of few values."""
-    if job.state != "queued":
-        return None
-    return job.wait_reason or "first round: it has started"
+    return "start: it was just submitted" if job.is_starting else job.wait_reason
 
 
 def describe_job(job: Job) -> dict[str, Any]:

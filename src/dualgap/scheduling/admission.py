@@ -28,7 +28,7 @@ FEATURE_EXPONENT = -1 / 3
 
 
 class JobDemand(NamedTuple):
-    """byte_count is that of the stored rows. previous_ids are the workers that wrote its duals."""
+    """byte_count is that of the encoded rows. previous_ids are the workers that wrote duals."""
 
     row_count: int
     nonzero_count: int

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from dualgap.protocol.records import BlockReference
 from dualgap.training.manifest import Block, DualGroup, Weighting
 
 ABSENT_BLOCK = -1
@@ -20,7 +21,8 @@ ABSENT_BLOCK = -1
 class BlockTable:
     """The arrays are indexed by block id. The blocks from current_count on are retired.
 
-    references holds each encoded BlockReference as a msgspec.Raw.
+    references holds each encoded BlockReference as a msgspec.Raw. A worker reads byte_counts, and
+    keeps about resident_byte_counts in memory, which omit the rows that a filter removes.
     """
 
     current_count: int
@@ -35,6 +37,7 @@ class BlockTable:
     partition_indices: NDArray[np.int64]
     decays: NDArray[np.object_]
     source_keys: NDArray[np.uint64]
+    resident_byte_counts: NDArray[np.int64]
 
     def __len__(self) -> int:
         return len(self.keys)
@@ -124,7 +127,13 @@ def create_block_table(blocks: Sequence[Block]) -> BlockTable:
         np.zeros(len(blocks), np.int64),
         np.full(len(blocks), None),
         np.array([reference.source_key for reference in references], np.uint64),
+        np.array(list(map(_estimate_resident_bytes, references)), np.int64),
     )
+
+
+def _estimate_resident_bytes(reference: BlockReference) -> int:
+    length, source_count = reference.location.length, reference.source_row_count
+    return length * reference.row_count // source_count if source_count else length
 
 
 def join_block_tables(

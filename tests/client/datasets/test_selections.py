@@ -9,9 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 import dualgap
+from dualgap.checkpoints.committed_state import read_blocks
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.schema.specification import ReadOptions
 from dualgap.scoring.evaluation import evaluate_files
+from dualgap.training.block_table import create_block_table
 from tests.client.datasets.selections import COMMON, GAP, SHARED, Scenario, create_logs
 
 
@@ -266,6 +268,16 @@ def test_invalid_cell_is_an_invalid_row(scenario, column, cell, message):
         scenario.import_tables([table], suffix="csv")
     result = scenario.import_tables([table], replace(SHARED, max_invalid_rows=1), suffix="csv")
     assert result.partitions[0].summary.row_count == len(table) - 1
+
+
+def test_admission_counts_the_selected_part_of_a_referenced_block(scenario):
+    client, table = scenario.client, create_logs(0)
+    scenario.import_tables([table])
+    partitions = client.read_trained_partitions(scenario.train_model(where="slot=0"))
+    blocks = client._run_coroutine(read_blocks(client._connection.blobs, partitions))
+    block_table = create_block_table(blocks)
+    fraction = block_table.resident_byte_counts.sum() / block_table.byte_counts.sum()
+    assert fraction == pytest.approx((table.slot == 0).mean(), abs=0.02)
 
 
 def test_one_scan_serves_concurrent_selections(scenario, shared_cluster):

@@ -9,12 +9,14 @@ from msgspec.structs import replace
 from dualgap.errors import ConflictError, InternalError
 from dualgap.protocol import api, transitions
 from dualgap.protocol.records import JobOptions, Root
+from dualgap.protocol.views import describe_job
 from dualgap.scheduling import admission
 from dualgap.scheduling.job_slots import JobSlots
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.worker.job import WorkerJob
 from dualgap.worker.row_store import RowStore
 from tests.coordinator.jobs.test_memory_limits import ENDLESS, SmallCluster, count_row_bytes
+from tests.coordinator.state.test_commit_durability import drop_messages
 from tests.simulation.history import History
 from tests.simulation.runner import wait_until
 
@@ -77,6 +79,22 @@ def test_small_jobs_run_on_few_workers(monkeypatch):
         worker_ids = [key for name in names for key in cluster.list_workers(name)]
         assert sorted(worker_ids) == cluster.list_workers("large")
         assert not any(job.queued_seconds for job in cluster.states[-1].jobs)
+
+    cluster.run_steps(run_jobs)
+
+
+def test_admitted_job_is_running_before_its_first_round(monkeypatch):
+    cluster = SharedCluster(monkeypatch)
+
+    async def run_jobs():
+        drop_messages(cluster.simulation, "LoadBlocks")
+        await cluster.start_job("slow", "window")
+        await cluster.start_job("lower", "small", priority=-1)
+        await asyncio.sleep(2.5)
+        slow, lower = (describe_job(cluster.find_job(name)) for name in ("slow", "lower"))
+        assert (slow["state"], slow["wait_reason"], slow["rounds"]) == ("running", None, 0)
+        assert lower["state"] == "queued" and lower["wait_reason"].startswith("higher priority")
+        cluster.simulation.cluster.bus.rules.pop()
 
     cluster.run_steps(run_jobs)
 

@@ -38,7 +38,7 @@ def estimate_demand(plan: Plan, manifest: Manifest, table: BlockTable) -> JobDem
     return JobDemand(
         max(1, int(table.row_counts.sum())),
         int(table.nonzero_counts.sum()),
-        int(table.byte_counts.sum()),
+        int(table.resident_byte_counts.sum()),
         problem.column_count,
         problem.shard_count * estimate_shard_bytes(problem),
         frozenset(group.worker_id for group in manifest.groups),

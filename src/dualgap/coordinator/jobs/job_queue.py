@@ -1,6 +1,7 @@
 """Runs each active job in its own task, reports their progress, and enforces timeouts."""
 
 import asyncio
+import functools
 import logging
 import math
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol.api import MAX_WAIT_SECONDS, GetJob, JobProgress, JobStatus
 from dualgap.protocol.records import Job
-from dualgap.protocol.transitions import find_job
+from dualgap.protocol.transitions import find_job, start_job
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.job_slots import JobSlot
@@ -22,6 +23,8 @@ logger = logging.getLogger(__name__)
 POLL_SECONDS = 0.25
 # The error that ended a stage is reported for this long, because the retry may be progressing.
 STAGE_ERROR_SECONDS = 10.0
+# A job becomes running with its first round, or with a commit of its own after this time.
+START_COMMIT_SECONDS = 1.0
 
 
 @dataclass(eq=False)
@@ -55,12 +58,14 @@ class JobQueue:
         return [item.runner for item in self._jobs.values() if item.runner]
 
     async def run(self) -> None:
-        writer, timeouts = self._term.writer, None
+        writer, timeouts, starts = self._term.writer, None, None
         try:
             while True:
                 self._update_jobs()
                 if self._list_expired_jobs() and (timeouts is None or timeouts.done()):
                     timeouts = self._tasks.start_task(self._enforce_timeouts())
+                if self._list_started_ids() and (starts is None or starts.done()):
+                    starts = self._tasks.start_task(self._commit_starts())
                 seconds = POLL_SECONDS if self._jobs else MAX_WAIT_SECONDS
                 await writer.commits.wait_for_notification(seconds)
         finally:
@@ -168,6 +173,26 @@ class JobQueue:
             # Otherwise the job would stop every leader in turn.
             logger.exception("job_crashed job=%s", job.options.job_id)
             await self._fail_job(job, f"internal error: {error!r}")
+
+    def _list_started_ids(self) -> list[str]:
+        """Return the admitted jobs whose committed state is still that of their submission."""
+        jobs, time = self._term.writer.root.jobs, get_loop_time() - START_COMMIT_SECONDS
+        starting = (self._jobs.get(job.options.job_id) for job in jobs if job.is_starting)
+        return [
+            item.slot.job_id
+            for item in starting
+            if item and item.slot.is_computing and item.progress_time < time
+        ]
+
+    async def _commit_starts(self) -> None:
+        job_ids = self._list_started_ids()
+        try:
+            await self._term.writer.commit_change(
+                lambda root: functools.reduce(start_job, job_ids, root), is_batchable=True
+            )
+        except UnavailableError as error:
+            logger.warning("job_state_delayed job=%s error=%r", ",".join(job_ids), str(error))
+            await asyncio.sleep(POLL_SECONDS)
 
     def _list_expired_jobs(self) -> list[Job]:
         jobs, get_seconds = self.list_active_jobs(), self._term.get_elapsed_seconds

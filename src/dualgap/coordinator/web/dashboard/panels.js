@@ -50,7 +50,7 @@ function isActive(job) {
 function getJobState(job, { stalledJobIds }) {
   if (stalledJobIds.includes(job.id)) return "stalled";
   if (job.state !== "queued") return job.state;
-  if (job.wait_reason?.startsWith("first round")) return "starting";
+  if (job.wait_reason?.startsWith("start:")) return "starting";
   return job.rounds ? "suspended" : "queued";
 }
 
