@@ -26,6 +26,8 @@ MAX_CERTIFIABLE_ROUNDS = 20
 # The small penalty keeps the updates large, so that a lost or repeated one changes the audit.
 # Rounding keeps the gap above 1.5e-12, and a job with a target below 6e-13 ends as unreachable.
 ENDLESS_OPTIONS = {"l2": "0.001/n", "gap": 1e-12, "max_rounds": 1_000_000}
+# With the smaller penalty, textbook CoCoA+ would publish no version for 200 rounds instead of 60.
+COCOA_OPTIONS = {"method": "cocoa+", "l2": "0.01/n"}
 
 
 class Scenario:

@@ -5,6 +5,7 @@ import functools
 from tests.faults import messages
 from tests.faults.client import wait_until
 from tests.faults.proxy import Capture, Rule
+from tests.faults.scenario import COCOA_OPTIONS
 
 
 def test_swap_delivered_after_abort_and_collection_fails(open_proxied_scenario):
@@ -65,7 +66,7 @@ def test_leader_paused_at_each_step_is_fenced(open_proxied_scenario):
 
 def test_leader_is_replaced_after_each_kind_of_partition(open_proxied_scenario):
     """Readers still reach the deposed leader, which must refuse them or answer correctly."""
-    with open_proxied_scenario() as scenario, scenario.run_endless_job(method="cocoa+"):
+    with open_proxied_scenario() as scenario, scenario.run_endless_job(**COCOA_OPTIONS):
         cluster = scenario.cluster
         workers, servers = cluster.list_nodes("worker"), cluster.list_nodes("server")
         for create_rule in (

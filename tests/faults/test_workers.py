@@ -8,6 +8,7 @@ import psutil
 from tests.faults.injection import corrupt_files, slow_down_node
 from tests.faults.messages import ANNOUNCEMENT, ROUND_MESSAGES, UPDATE_SLICE
 from tests.faults.proxy import Capture, Rule
+from tests.faults.scenario import COCOA_OPTIONS
 
 
 def test_blocks_of_paused_workers_move_within_two_deadlines(open_launched_scenario):
@@ -60,7 +61,7 @@ def test_blocks_of_isolated_workers_move_within_two_deadlines(open_proxied_scena
 
 def test_lost_announcements_and_late_slices_have_no_effect(open_proxied_scenario):
     """Each worker loses its blocks, other workers change their duals, and it gets blocks again."""
-    with open_proxied_scenario() as scenario, scenario.run_endless_job(method="cocoa+"):
+    with open_proxied_scenario() as scenario, scenario.run_endless_job(**COCOA_OPTIONS):
         cluster = scenario.cluster
         for worker, rule in (
             ("worker-2", Rule(cluster.list_nodes("coordinator"), ["worker-2"], ANNOUNCEMENT)),
