@@ -156,8 +156,8 @@ def skip_witness_record(monkeypatch):
 def report_gap_from_partial_sum(monkeypatch):
     original = evaluation.Evaluation.add_report
 
-    def add_report(partial, ready):
-        original(partial, ready)
+    def add_report(partial, *arguments):
+        original(partial, *arguments)
         partial._is_evaluated[:] = partial._is_evaluated.any()
 
     monkeypatch.setattr(evaluation.Evaluation, "add_report", add_report)
