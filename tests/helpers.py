@@ -24,6 +24,7 @@ def wait_until(
     return result
 
 
-def require_tight_primal(version, objective, tolerance=1e-9):
+def require_tight_primal(version, objective, tolerance=1e-9, loss="logistic"):
     """The primal of a calibrated model is a bound, which exceeds its objective in third order."""
-    assert -tolerance <= version.primal - objective <= tolerance + 0.01 * version.target_gap
+    max_excess = 0.01 * version.target_gap if loss == "logistic" else 0.0
+    assert -tolerance <= version.primal - objective <= tolerance + max_excess

@@ -32,6 +32,6 @@ def test_warm_start_is_certified_when_retained_rows_change_class(shared_client, 
     model = shared_client.download_model(unique_name)
     primal = compute_objective(matrix, 2 - labels, model.weights, model.intercept, loss, 0, 0.01)
     assert model.metadata.class_labels == (1, 2)
-    require_tight_primal(second, primal)
+    require_tight_primal(second, primal, loss=loss)
     assert second.dual <= first.primal  # Exchanging the classes leaves the optimum unchanged.
     assert shared_client.audit_version(unique_name).is_match

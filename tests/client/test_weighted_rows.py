@@ -33,7 +33,7 @@ def require_optimum(client, name, matrix, labels, weights=None, offsets=0.0, los
     version, model = client.get_version(name), client.download_model(name)
     objective, _ = compute_objective_and_gradient(np.r_[model.intercept, model.weights])
     assert version.dual <= optimum <= objective + 1e-12
-    require_tight_primal(version, objective)
+    require_tight_primal(version, objective, loss=loss)
     assert version.gap <= version.target_gap
     assert not client.audit_version(name).mismatches
 

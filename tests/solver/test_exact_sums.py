@@ -12,11 +12,14 @@ from dualgap.model.objective import LOSSES
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.solver.controller import rules
+from dualgap.solver.exchange.updates import encode_changes
+from dualgap.solver.kernels.limb_tables import MISSING, LimbTable, create_empty_table
 from dualgap.solver.local import feature_space, pass_runner
 from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.shard.encoding import FORMAT_VERSION, decode_shard_state
 from dualgap.solver.shard.state import MODEL_PART
+from dualgap.solver.shard.updates import DualSum
 from tests.solver.oracles import Reference
 from tests.solver.random_jobs import TRAITS, Data, Job, create_data
 
@@ -34,6 +37,15 @@ def check_rounds(job, round_count, run_round=None):
 @pytest.mark.parametrize("loss", LOSSES)
 def test_sums_are_exact_on_unusual_rows(loss, trait):
     check_rounds(Job(create_data(loss, [trait], column_count=300), loss, 0.1, 0.1), 3)
+
+
+def test_change_of_a_feature_without_a_column_is_refused():
+    binary = LimbTable(np.zeros(1, np.uint32), [np.zeros(1, np.int64)])
+    total, ranks = DualSum(binary, create_empty_table(2)), np.array([0, MISSING], np.uint32)
+    total.add_changes(encode_changes(np.array([5, 0]), [[]]), ranks, ranks[:0], 1)
+    assert total.binary.tolist() == [5]
+    with pytest.raises(ValueError, match="no column"):
+        total.add_changes(encode_changes(np.array([0, 1]), [[]]), ranks, ranks[:0], 1)
 
 
 def test_features_of_rates_with_tiny_weights_have_columns(monkeypatch):
