@@ -48,13 +48,18 @@ A job reserves its duals, its features and its rows on each worker, and its shar
 A worker is assumed to have `k^(-1/3)` of the features with `k` workers, which fits the 25% of the target size and was not checked elsewhere. An error costs time: a job that runs out of memory beside others
 restarts without the last of them, which waits until a job ends or a node joins. If the present nodes cannot hold it even alone, it waits itself.
 
+A block that a selection only references counts with the fraction of its rows that is selected, because the worker keeps a filtered copy.
+
+An admitted job becomes `running` with its first round, or with a commit of its own after 1 s. So a short job needs no further commit, and a long one is not shown as queued while it loads its rows.
+`bytes_sent` stays an estimate, and the manual says so: blobs, replication and heartbeats name no job, so exact counts would need a job id in every message.
+
 A job that is alone still uses all workers, so it is as fast as before. A suspension no longer replaces the runner: it waits before its next round, and so keeps its assignment, timing and last updates.
 
 ## Commits
 
 The commits of jobs that wait for the same swap share the next one. If that fails before the swap, each is repeated alone, so a job with a lost blob fails alone.
 Requests of users are not batched: their replies depend on the root directly after their own change. Planning holds the lock of those requests, so submissions of one priority queue before it,
-and the commit of an import waits for one of them instead of 24. Planning outside the lock would gain nothing, because it is Python code on one core.
+and the commit of an import waits for one of them instead of 24. A submission that waits there for 0.75 s is told so and repeated, which restarts its timeout. Planning outside the lock would gain nothing, because it is Python code on one core.
 
 ## Measurements
 
@@ -72,10 +77,7 @@ The large job has 16M rows, and a small one 20,000. Each figure is the ratio to 
 Alone, a small job took 0.85 to 1.33 s and the large one 6.9 to 8.6 s (1.0 and 7.9 to 8.5 s at 9c1aceed). The target of the third row assumed 0.3 and 12 s; here the five suspensions alone last over half of the large job.
 In the first series 24 clients polled at once, and in the second one. An earlier series, in which an urgent job used all workers, had 1.45 to 1.83 in that row, but also half the rows and only 8 cores.
 
-The stage `sharing` of `benchmarks.retrain` showed that the selections of rows dominate: 11 to 19 s for each pair on 8M rows in small blocks. It also showed a defect.
-After an import, each submission needed the new partitions, waited for them behind the other models' complete selections, and timed out. Small selections now have their own queue.
-With that, the preset `smoke` (1M rows) had submitted 14 of the 24 models when it was stopped after 140 s, at 13 to 26 s for each pair of selections. So that cost hardly depends on the rows, and was not profiled.
-Its refresh took 10.5 s instead of 6.7. The stage has not run to its end, nor at the target size.
+In the stage `sharing` of `benchmarks.retrain`, the selections of rows dominate. [selections.md](selections.md#many-selections-at-once) has their costs.
 
 ## Tests
 

@@ -8,7 +8,7 @@ At the target size, 24 such models select 1e9 of 8.4e9 rows, beside the main job
 Before a job is planned, the leader replaces each partition by one that has only the selected rows (`coordinator/jobs/row_selection.py`).
 The planner, the solver, warm starts, audits, admission and garbage collection then see an ordinary job.
 
-1. A worker gets some partitions. It asks the workers that cache their blocks to filter them, and reads the blocks of any other itself.
+1. A worker gets some partitions, with the filters of all waiting submissions. It asks the workers that cache their blocks to filter them, and reads the blocks of any other itself.
 2. A block with at least an eighth of its rows selected is only referenced: `BlockReference.row_filter` is applied at each load, and `source_key` lets the scheduler find the cached bytes.
    If all rows are selected, the kernels read the cached block in place, with another label index.
 3. The selected rows of the other blocks are encoded as new blocks, with all labels, so that the models of one market share their segments.
@@ -22,6 +22,39 @@ So a job reads at most 8 times its selected bytes, and stores at most an eighth 
 | Store every selection | A second label would double the dataset |
 | Cluster the rows by attribute at the import | It serves one attribute, slows the main import, and changes the file order on which the detection of copies depends |
 | Let each holder store its own part of a partition | 86,000 blobs of 33 KB for each selection at the target size |
+
+## Many selections at once
+
+The first version ran two selections at a time. In `benchmarks.retrain smoke` (336 partitions, 1M rows) each pair took 20 to 26 s, 14 of 24 models were submitted after 140 s, and one client timed out.
+The causes follow, in the order of their cost at the target size. The counts are derived from 1,344 partitions of 120 blocks, which are striped over 64 workers.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Each selection scanned all blocks, and a batch of 64 MB had one block on each holder | One scan has the filters of all waiting submissions (`selection_scans.py`), and a batch has 512 MB | 3.8e6 calls | 86,000 to 160,000 |
+| Each batch stored a segment for each filter | The larger batches, and one put for equal segments | 194,000 puts | 48,000 |
+| Holders replied with plain arrays for each filter | They encode the union of the copied rows once, with their attributes. The receiver filters these extracts again | About 200 bytes for each row and filter | 63 bytes for each row |
+| Rows expired 20 s after their selection, even while the submission was queued. They were then selected again under the lock of all changes | Each request renews them, and nothing is selected under that lock | | |
+| A `SubmitJob` that waited for new partitions, or behind 23 others, reached its `retry_timeout` | The leader replies with `RequestPendingError` after 0.75 s, and the repetition has a new timeout. This replaces the request `SelectRows` | | |
+| Each submission compared all partitions for overlaps | The result is cached by the datasets' digests | 24 comparisons | 1 |
+| Scans competed with the refresh | A job with a higher priority suspends a scan between its requests, unless the scan has only new partitions | | |
+
+The first submission would start a scan alone, so a scan lingers for 30 ns per row of a worker: 4 s at the target size. The changes were measured only together.
+
+One partition of the target size (6.2e6 rows in 120 blocks, 397 MB), with the filters of the stage `sharing`, in one process:
+
+| Filters | Selected rows | Core-seconds of the holders | Of the receiver | MB of extracts |
+|---|---|---|---|---|
+| The largest market | 148,000 | 0.79 | 0.22 | 9.1 |
+| The smallest | 8,000 | 0.29 | 0.02 | 0.5 |
+| All 24 | 748,000 | 1.5 to 1.7 | 1.5 to 1.8 | 23.7 |
+
+So a worker's 21 partitions need 70 core-seconds, or 9 s, without its calls and digests. It sends 2 GB, which takes 18 s, so the links should be the limit. The leader plans a model in 0.11 s, and its plan has 2.5 MB.
+In `smoke`, on three cores of a machine with a load average of 145, a scan with one filter took 15 s, and the next one with 23 took 42 s. All models had finished after 98 s.
+
+**Wrong guess:** that pending rows can hold a write sequence. That stops all garbage collection, and a suspended scan can wait for as long as the main job writes states. They now share a lease, as an import has.
+An expired partition can then disappear during a scan, so an error of a scan refuses a submission only if its datasets are unchanged.
+
+One blob for each worker, instead of one for each partition and filter, was not built. A partition refers to its block list by digest, and a shared segment would outlive most of its rows in a moving window.
 
 ## Meanings
 
@@ -63,7 +96,7 @@ in four alternating runs. Reading dictionary columns without expanding them gain
 
 ## What remains
 
-- A partition costs about 17 core-ms, whatever its size: a call to each holder, its summaries and two puts. 1,280 files with 2e6 rows took 6 s on 4 workers; a warm start that adds 8 takes 0.2 to 0.9 s.
+- A scan costs about 17 core-ms for each partition, whatever its size, and each further filter adds its summary and up to two puts. 1,280 files with 2e6 rows took 6 s on 4 workers; a warm start that adds 8 takes 0.2 to 0.9 s.
 - The summaries of an extra label decode all its rows once. An import could store them, at a cost to the main job.
-- Admission counts a referenced block with all its stored bytes, which its worker caches.
-- Nothing was measured at the target size, and the simulator has no selections. `tests/faults/test_selections.py` fails holders on real processes.
+- A failed scan keeps none of its results, and an import that runs during a scan shares the workers with it.
+- No cluster has run them at the target size, and the simulator has no selections. `tests/faults/test_selections.py` fails holders on real processes.

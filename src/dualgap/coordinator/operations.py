@@ -19,6 +19,7 @@ from dualgap.coordinator.state.term import Term
 from dualgap.coordinator.submission_queue import PENDING_SECONDS
 from dualgap.errors import (
     ConflictError,
+    ExpiredWriteSequenceError,
     InvalidInputError,
     LostRecordError,
     NotFoundError,
@@ -221,7 +222,7 @@ class Operations:
         try:
             async with self.row_selector.open_datasets(root, options) as selected:
                 job = await self._add_job(root, request, selected, partition_digests, start_time)
-        except InvalidInputError:
+        except (InvalidInputError, ExpiredWriteSequenceError):
             self.row_selector.release_rows(options.model)
             raise
         self.row_selector.release_rows(options.model)

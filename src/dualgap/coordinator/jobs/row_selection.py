@@ -29,8 +29,10 @@ from dualgap.training.selection import ALL_ROWS, DatasetSelection, compute_selec
 
 # The new partitions of a model's dataset wait neither for larger selections nor for any job.
 MAX_INCREMENTAL_FRACTION = 0.25
-# Selected rows wait this long for their client's next request, and delay garbage collection.
+# Selected rows wait this long for their client's next request.
 RETENTION_SECONDS = 20.0
+# All pending rows share a lease. Unlike a held write sequence, it delays no other blob's deletion.
+LEASE_ID = "selections"
 SLICE_PARTITION_COUNT = 64
 
 _Partitions = dict[str, tuple[Partition, ...]]
@@ -48,16 +50,16 @@ class _PendingRows:
     """The partitions for a model's next job, by selection key.
 
     written are protected by write_sequence, and inherited by the version with manifest.
-    partitions is the result for inputs, and error has ended the last scan.
+    partitions is the result for inputs, and error has ended the scan for failed_inputs.
     """
 
     write_sequence: int
-    exit_stack: contextlib.ExitStack
     written: dict[Digest, Partition] = field(default_factory=dict)
     manifest: Digest = ""
     inherited: dict[object, Partition] = field(default_factory=dict)
     inputs: object = None
     partitions: _Partitions = field(default_factory=dict)
+    failed_inputs: object = None
     error: InvalidInputError | None = None
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     user_count: int = 0
@@ -105,22 +107,15 @@ class RowSelector:
             yield SelectedDatasets(_create_datasets(selections, partitions))
             return
         if (pending := self._pending.get(options.model)) is None:
-            stack = contextlib.ExitStack()
-            write_sequence = stack.enter_context(self._term.writer.hold_write_sequence())
-            pending = self._pending[options.model] = _PendingRows(write_sequence, stack)
+            shared = next((item.write_sequence for item in self._pending.values()), None)
+            write_sequence = self._term.writer.renew_import_lease(LEASE_ID, shared, math.inf)
+            pending = self._pending[options.model] = _PendingRows(write_sequence)
         if pending.lock.locked() and not may_scan:
             raise _create_pending_error(options)
         pending.user_count += 1
         try:
             async with pending.lock:
-                await self._inherit_partitions(root, options.model, pending)
-                digests = [(item.name, root.datasets[item.name]) for item in selections]
-                inputs = digests, options.label_column, options.where, pending.manifest
-                if inputs != pending.inputs:
-                    pending.partitions = await self._select_partitions(
-                        options, selections, pending, may_scan
-                    )
-                    pending.inputs = inputs
+                await self._update_partitions(root, options, selections, pending, may_scan)
                 partitions = pending.partitions
             _require_rows(
                 [item for item in selections if item.name in options.datasets], partitions
@@ -140,7 +135,32 @@ class RowSelector:
     def expire_rows(self) -> None:
         for model, pending in list(self._pending.items()):
             if not pending.user_count and get_loop_time() >= pending.expiry_time:
-                self._pending.pop(model).exit_stack.close()
+                del self._pending[model]
+        if not self._pending:
+            self._term.writer.release_import_lease(LEASE_ID)
+
+    async def _update_partitions(
+        self,
+        root: Root,
+        options: JobOptions,
+        selections: Sequence[DatasetSelection],
+        pending: _PendingRows,
+        may_scan: bool,
+    ) -> None:
+        """A scan's error counts only for the same inputs: a partition may have been deleted."""
+        await self._inherit_partitions(root, options.model, pending)
+        digests = [(item.name, root.datasets[item.name]) for item in selections]
+        inputs = digests, options.label_column, options.where, pending.manifest
+        if inputs == pending.inputs:
+            return
+        if pending.error and inputs == pending.failed_inputs and not may_scan:
+            raise pending.error
+        try:
+            partitions = await self._select_partitions(options, selections, pending, may_scan)
+        except InvalidInputError as error:
+            pending.failed_inputs, pending.error = inputs, error
+            raise
+        pending.inputs, pending.partitions = inputs, partitions
 
     async def _inherit_partitions(self, root: Root, model: str, pending: _PendingRows) -> None:
         """The model's certified version has the selected rows of all but the new partitions."""
@@ -181,16 +201,12 @@ class RowSelector:
             if key not in known and source[1] != ALL_ROWS
         }
         if missing and not may_scan:
-            raise pending.error or _create_pending_error(options)
+            raise _create_pending_error(options)
         if missing:
             is_incremental = len(missing) <= MAX_INCREMENTAL_FRACTION * len(sources)
-            priority, pending.error = None if is_incremental else options.priority, None
+            priority = None if is_incremental else options.priority
             queue = self._scans.setdefault((*keys, priority), ScanQueue(self._term, priority))
-            try:
-                results = await self._write_rows(queue, missing, pending.write_sequence)
-            except InvalidInputError as error:
-                pending.error = error
-                raise
+            results = await self._write_rows(queue, missing, pending.write_sequence)
             for key, source in missing.items():
                 known[key] = pending.written[key] = _replace_rows(*source, key, results[key])
 

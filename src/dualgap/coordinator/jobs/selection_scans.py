@@ -36,7 +36,6 @@ Sources = Mapping[Digest, tuple[Partition, RowFilter]]
 @dataclass(eq=False)
 class _Selection:
     sources: Sources
-    write_sequence: int
     results: Mapping[Digest, SelectedRows] | None = None
 
 
@@ -51,13 +50,14 @@ class ScanQueue:
     async def select_rows(
         self, sources: Sources, write_sequence: int
     ) -> dict[Digest, SelectedRows]:
-        """The caller holds write_sequence. After a failed scan, the next caller repeats it."""
-        self._waiting.append(selection := _Selection(sources, write_sequence))
+        """All callers lease the same write_sequence. The next one repeats a failed scan."""
+        self._waiting.append(selection := _Selection(sources))
         try:
             async with self._lock:
                 if selection.results is None:
                     await asyncio.sleep(self._compute_linger_seconds(sources))
-                    await self._scan_partitions([x for x in self._waiting if x.results is None])
+                    selections = [item for item in self._waiting if item.results is None]
+                    await self._scan_partitions(selections, write_sequence)
         finally:
             self._waiting.remove(selection)
         assert selection.results is not None
@@ -72,14 +72,12 @@ class ScanQueue:
         slots = self._term.job_slots
         return self._priority is not None and slots.find_preempting_job(self._priority) is not None
 
-    async def _scan_partitions(self, selections: Sequence[_Selection]) -> None:
+    async def _scan_partitions(self, selections: Sequence[_Selection], write_sequence: int) -> None:
         start_time, filters = get_loop_time(), dict[Partition, dict[Digest, RowFilter]]()
         for selection in selections:
             for key, (partition, row_filter) in selection.sources.items():
                 filters.setdefault(partition, {})[key] = row_filter
             await asyncio.sleep(0)
-        # Each of the held write sequences protects the blobs of the largest.
-        write_sequence = max(selection.write_sequence for selection in selections)
         replies = await self._run_requests(filters, write_sequence)
         results = dict(zip(chain(*filters.values()), chain(*replies), strict=True))
         for selection in selections:

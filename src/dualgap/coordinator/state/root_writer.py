@@ -88,7 +88,9 @@ class RootWriter:
         finally:
             self._held_write_sequences.remove(write_sequence)
 
-    def renew_import_lease(self, lease_id: str, write_sequence: int | None) -> int:
+    def renew_import_lease(
+        self, lease_id: str, write_sequence: int | None, seconds: float | None = None
+    ) -> int:
         """Hold write_sequence for an import, or a new write sequence if it has expired or was never
         issued.
         """
@@ -99,7 +101,8 @@ class RootWriter:
             or write_sequence > root.sequence + 1
         ):
             write_sequence = self._issue_write_sequence()
-        self._import_leases[lease_id] = (write_sequence, get_loop_time() + IMPORT_LEASE_SECONDS)
+        expiry_time = get_loop_time() + (seconds or IMPORT_LEASE_SECONDS)
+        self._import_leases[lease_id] = (write_sequence, expiry_time)
         return write_sequence
 
     def release_import_lease(self, lease_id: str) -> None:
