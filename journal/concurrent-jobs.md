@@ -66,15 +66,17 @@ and the commit of an import waits for one of them instead of 24. A submission th
 `benchmarks.sharing`: 8 one-core workers, with etcd, three coordinators and three servers on three more cores, on a machine with a load average of 30 to 68.
 The large job has 16M rows, and a small one 20,000. Each figure is the ratio to the same job alone. The series ran one after another, not alternately.
 
-| | 9c1aceed | Load 30 to 57 | Load 36 to 68 | Target |
-|---|---|---|---|---|
-| The slowest of five small jobs beside the large one | 14.4, 12.1 | 2.5, 2.9, 3.3 | 3.0, 3.2, 4.4 | 3 |
-| That large job | 1.20, 1.13 | 1.01, 1.16, 1.20 | 1.02, 1.13, 1.12 | |
-| The large job, suspended by five with a higher priority | 2.39, 2.35 | 1.15, 1.18, 1.49 | 1.19, 1.65, 1.46 | 1.2 |
-| A warm start after a small job | 1.10, 1.54 | 0.82, 1.10, 1.02 | 0.99, 1.25, 0.92 | 1 |
-| 24 models together, against one by one | 1.05 | 0.64, 0.49, 0.58 | 0.50, 0.54 | 0.5 |
+| | 9c1aceed | Load 30 to 57 | Load 36 to 68 | b54c25d3, load 90 to 134 | Target |
+|---|---|---|---|---|---|
+| The slowest of five small jobs beside the large one | 14.4, 12.1 | 2.5, 2.9, 3.3 | 3.0, 3.2, 4.4 | 3.1, 2.6, 2.4 | 3 |
+| That large job | 1.20, 1.13 | 1.01, 1.16, 1.20 | 1.02, 1.13, 1.12 | 1.29, 1.08, 1.08 | |
+| The large job, suspended by five with a higher priority | 2.39, 2.35 | 1.15, 1.18, 1.49 | 1.19, 1.65, 1.46 | 1.65, 1.30, 1.38 | 1.2 |
+| A warm start after a small job | 1.10, 1.54 | 0.82, 1.10, 1.02 | 0.99, 1.25, 0.92 | 1.36, 0.88, 0.71 | 1 |
+| 24 models together, against one by one | 1.05 | 0.64, 0.49, 0.58 | 0.50, 0.54 | 0.48, 0.53, 0.48 | 0.5 |
 
-Alone, a small job took 0.85 to 1.33 s and the large one 6.9 to 8.6 s (1.0 and 7.9 to 8.5 s at 9c1aceed). The target of the third row assumed 0.3 and 12 s; here the five suspensions alone last over half of the large job.
+In the last series the workers had reserved cores, but the other nodes did not. Alone, a small job took 1.25 to 1.9 s there, and the large one 7.6 to 9.5 s.
+
+Before that, a small job took 0.85 to 1.33 s and the large one 6.9 to 8.6 s (1.0 and 7.9 to 8.5 s at 9c1aceed). The target of the third row assumed 0.3 and 12 s; here the five suspensions alone last over half of the large job.
 In the first series 24 clients polled at once, and in the second one. An earlier series, in which an urgent job used all workers, had 1.45 to 1.83 in that row, but also half the rows and only 8 cores.
 
 In the stage `sharing` of `benchmarks.retrain`, the selections of rows dominate. [selections.md](selections.md#many-selections-at-once) has their costs.
