@@ -68,7 +68,10 @@ class WorkerScheduler:
                 start_operation(min(readers, key=lambda key: (running[key], started[key])))
                 start_time = last_start_time = get_loop_time()
                 while True:
-                    task = await calls.poll_task(HEDGE_CHECK_INTERVAL)
+                    # A large import has 1,000 such loops, and most have no other reader.
+                    task = await (
+                        calls.poll_task(HEDGE_CHECK_INTERVAL) if readers else calls.pop_task()
+                    )
                     if task and not (calls.pending_count and is_retryable(task.exception())):
                         break
                     if durations and get_loop_time() - last_start_time > max(
