@@ -64,3 +64,18 @@ logs it has 740 kB. etcd's data and the marks restore each other, so one test op
 
 `.ci/run` in a fresh clone of 56134b0, with the other 24 cores busy, took 9 min 22 s in one run: about 70 s to install
 and lint, 177 s for 1,911 tests, and 314 s for the 84 fault tests. etcd and Chromium were already installed.
+
+## After merging the work of 9c1aceed to 6c60e467
+
+Each change had passed the tests of its own package. Together they failed 19 of 7,058 tests, in a run at a load average of 100 to 190 on 32 cores.
+
+| Failure | Cause |
+|---|---|
+| A test required that 1,000 correlated columns diverge | The Newton step solves them. Trying 2,000 found that it overshot there: 39 rounds had become over 120 ([newton-step.md](newton-step.md)) |
+| Two fault tests saw no version in 180 s | The endless job's penalty had fallen to `0.001/n`, so CoCoA+ published its second version in round 198 instead of 63. Those jobs have `0.01/n` again |
+| The round series of a cancelled job | One change had adapted the metric, and another its test |
+| A mutation was never caught | Its wrapper lacked a new argument, so all 500 seeds failed with a `TypeError` instead of a false gap |
+| An election reported an error | The test lost its messages, and half of those reset their call. It now delays them |
+| An empty SQLite server was admitted | The test had stopped the new cluster before that server became a witness |
+
+Wrong guess: that small rounds had become slower. 150 rounds on 7 workers took 6.1 and 6.7 s before, and 6.0 and 6.9 s after.
