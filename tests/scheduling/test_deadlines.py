@@ -65,6 +65,15 @@ def test_pass_of_few_workers_closes_near_the_median_unless_it_has_probes():
     assert not create_times([], 8, probes=()).allows_backups
 
 
+@pytest.mark.parametrize("probes", [(), ("probe",)])
+def test_pass_omits_the_rows_of_many_failed_workers_unless_it_has_probes(probes):
+    times = create_times([], 64, probes=probes)
+    times.record_failures(8)
+    assert times.allows_backups
+    times.record_failures(9)
+    assert times.allows_backups == bool(probes)
+
+
 def test_worker_with_more_rows_gets_more_time():
     assert compute_deadlines([10.0] * 99, 100, last_weight=3.0).late_seconds > 45
 
@@ -109,7 +118,7 @@ def test_progress_of_most_owners_exposes_a_straggler_before_any_report():
     forecast = times.forecast_owners(6.0)
     assert (forecast["0"], forecast["63"]) == (10.0, 42.0)
     free_times = times.compute_free_times(map(str, range(32)), forecast, 6.0)
-    assert 20 < times.plan_backups(1.0, 1.0, free_times).end_time < 22
+    assert 15 < times.plan_backups(1.0, 1.0, free_times).end_time < 17
 
 
 def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
@@ -117,7 +126,7 @@ def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
     worker_ids, task_count, end_time = create_times([10.0] * 7, 64).plan_backups(
         1.0, 1.0, free_times
     )
-    assert 32 <= len(worker_ids) < 48 and worker_ids == list(free_times)[: len(worker_ids)]
-    assert 26 < end_time < 28 and task_count == 16
+    assert 32 <= len(worker_ids) < 52 and worker_ids == list(free_times)[: len(worker_ids)]
+    assert 20 < end_time < 21 and task_count == 16
     assert create_times([], 64).plan_backups(1 / 16, 1 / 16, free_times).task_count == 1
-    assert 16 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 18
+    assert 17 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 18

@@ -185,11 +185,12 @@ class BlockAssignment:
         worker_ids: Collection[str],
         max_count: int = MAX_BACKUP_WORKER_COUNT,
     ) -> dict[str, list[int]]:
-        """Return equal parts for the workers that have the most copies. No state changes."""
-        ids, names = np.array(sorted(block_ids), int), sorted(worker_ids)
+        """Return equal parts for the workers that have the most copies, and of equals for the
+        first. No state changes."""
+        ids, names = np.array(sorted(block_ids), int), list(worker_ids)
         if not (len(ids) and names):
             return {}
-        indices = np.roll([*map(self._get_index, names)], ids[0])  # Varies the order of equals.
+        indices = np.array([*map(self._get_index, names)])
         counts = np.bincount(self._copies.take(ids, 1).ravel(), minlength=len(self._worker_indices))
         indices = indices[np.argsort(-counts[indices], kind="stable")[:max_count]]
         quotas = np.bincount(indices, minlength=len(counts)) * self._costs[ids].sum() / len(indices)

@@ -21,10 +21,17 @@ LATE_FACTOR = 1.5
 # of the time at which its owners are late.
 TIMEOUT_FACTOR = 2.0
 # Backup tasks also load and number their rows, which multiplies the time that the owner needs.
-BACKUP_COST = 2.0
+BACKUP_COST = 3.0
 # Backup tasks load the servers, so they must be expected to save this fraction of the median time.
-# The second applies before two thirds have reported: on shared cores, the others then speed up.
-MIN_GAIN, MIN_EARLY_GAIN = 0.2, 1.0
+MIN_GAIN = 0.2
+# Until two thirds have reported, workers on shared cores can still speed up. The gain must then be
+# this fraction, and also this many seconds or a whole median.
+MIN_EARLY_GAIN, MIN_EARLY_GAIN_SECONDS = 0.4, 2.0
+# The loads of backup tasks delay other workers. So at most this fraction of the running owners is
+# raced at once, or this many.
+MAX_RACED_FRACTION, MIN_RACE_LIMIT = 1 / 8, 4
+# A load can delay heartbeats, so a worker is silent only after this fraction of a round.
+SILENCE_FRACTION = 0.25
 # The reports of this fraction of the owners give the typical times. One with less than the second
 # fraction of the median work says little about the others' times.
 MIN_REPORTED_FRACTION, MIN_TYPICAL_WORK = 0.1, 0.5
@@ -42,8 +49,8 @@ class Deadlines(NamedTuple):
 
 
 class BackupPlan(NamedTuple):
-    """It is worth dividing the blocks among task_count of worker_ids if their task would end after
-    end_time."""
+    """It is worth dividing the blocks among task_count of worker_ids, which has the earliest first,
+    if their task would end after end_time."""
 
     worker_ids: list[str]
     task_count: int
@@ -55,11 +62,16 @@ class AttemptTimes:
 
     work has each owner's relative to the median. owner_count includes the owners without a selected
     block. job_counts has the number of other jobs and operations of each worker that has had more
-    than the rest, which multiplies its time.
+    than the rest, which multiplies its time. With needs_all_rows, any pass has backup tasks.
     """
 
     def __init__(
-        self, attempt: Attempt, timing: Timing, work: Mapping[str, float], owner_count: int
+        self,
+        attempt: Attempt,
+        timing: Timing,
+        work: Mapping[str, float],
+        owner_count: int,
+        needs_all_rows: bool = False,
     ) -> None:
         self._attempt, self._timing = attempt, timing
         self._work, self._owner_count = work, owner_count
@@ -67,7 +79,9 @@ class AttemptTimes:
             attempt.request.parameters,
             owner_count >= MIN_BACKUP_PASS_OWNER_COUNT,
         )
-        needs_all_rows = bool(parameters.probes) or parameters.resets_metric
+        needs_all_rows |= bool(parameters.probes) or parameters.resets_metric
+        self._may_omit_rows = attempt.request.phase == "pass" and not needs_all_rows
+        self._race_limit = max(MIN_RACE_LIMIT, int(MAX_RACED_FRACTION * owner_count))
         # A fixed sigma holds only for the number of owners that it was chosen for.
         self.allows_backups = attempt.request.phase != "pass" or (
             (is_large or needs_all_rows) and not parameters.proximal.sigma
@@ -123,6 +137,10 @@ class AttemptTimes:
                 self._reported_stages.append(stages.multiply_seconds(1 / work))
                 self._typical = None
         self._last_report_time = time
+
+    def record_failures(self, worker_count: int) -> None:
+        """The backup tasks for many workers cost a pass more than their omitted rows."""
+        self.allows_backups &= not (self._may_omit_rows and worker_count > self._race_limit)
 
     def record_obstruction(self, time: float) -> None:
         """Workers may be waiting for a server, so none is late before twice this time."""
@@ -216,9 +234,19 @@ class AttemptTimes:
             max(median, time) + cost / count for count, time in enumerate(ordered[:task_count], 1)
         )
         worker_ids = [key for key, time in free_times.items() if time <= end_time]
+        worker_ids.sort(key=free_times.__getitem__)
         has_quorum = len(self._owner_seconds) >= count_quorum(len(self._work))
-        gain = MIN_GAIN if has_quorum else MIN_EARLY_GAIN
-        return BackupPlan(worker_ids, task_count, end_time + gain * median + NOISE_SECONDS)
+        early_gain = max(MIN_EARLY_GAIN * median, min(median, MIN_EARLY_GAIN_SECONDS))
+        gain = MIN_GAIN * median if has_quorum else early_gain
+        return BackupPlan(worker_ids, task_count, end_time + gain + NOISE_SECONDS)
+
+    def count_allowed_races(self) -> int:
+        attempt = self._attempt
+        raced_ids = attempt.divided_ids & attempt.groups.keys() & attempt.pending_tasks.keys()
+        return self._race_limit - len(raced_ids)
+
+    def compute_silence_seconds(self, time: float) -> float:
+        return SILENCE_FRACTION * max(time, self._timing.get_round_seconds())
 
     def get_work(self, owner_id: str) -> float:
         return self._work.get(owner_id, 1.0)

@@ -5,6 +5,9 @@ from typing import NamedTuple
 from dualgap.membership.heartbeats import TaskProgress
 from dualgap.training.messages import WorkerResult
 
+# A lower recent speed is that of a stall, which does not last until the sending.
+MAX_SLOWDOWN = 5.0
+
 
 class StageSeconds(NamedTuple):
     """The times before the first row, for all rows, and after the last one."""
@@ -32,7 +35,8 @@ def estimate_stages(progress: TaskProgress, typical: StageSeconds) -> StageSecon
     def estimate_total(seconds: float, expected: float) -> float:
         return seconds + abs(expected - seconds)
 
-    sending = typical.sending * max(1.0, progress.row_seconds / max(typical.rows, 1e-6))
+    slowdown = min(MAX_SLOWDOWN, max(1.0, progress.row_seconds / max(typical.rows, 1e-6)))
+    sending = typical.sending * slowdown
     match progress.seconds:
         case [preparation]:
             return typical._replace(preparation=estimate_total(preparation, typical.preparation))

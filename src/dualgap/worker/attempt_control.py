@@ -44,6 +44,7 @@ class AttemptControl:
         self._stage_times = [get_time()]
         # A time, and the fraction of the rows that had been started before it.
         self._samples: list[tuple[float, float]] = []
+        self._get_fraction: Callable[[], float] = float
         self._calls: dict[int, asyncio.Timeout] = {}
 
     def revise_attempt(self, revision: ReviseAttempt) -> None:
@@ -64,6 +65,7 @@ class AttemptControl:
         limit. get_fraction returns the fraction of its rows that it has started.
         """
         self._stage_times.append(start_time := self._get_time())
+        self._get_fraction = get_fraction
         samples = self._samples = [(start_time, 0.0)]
 
         def get_elapsed_fraction() -> float:
@@ -84,10 +86,15 @@ class AttemptControl:
         seconds = tuple(max(0.0, end - start) for start, end in pairwise(times))
         if len(samples) < 2 or len(seconds) < 2:
             return TaskProgress(self.request.attempt_id, seconds)
-        end_time, fraction = max(times[2], samples[-1][0]), samples[-1][1]
+        end_time, fraction = samples[-1]
+        # The work after the last row says nothing about the speed. It may include another scan.
+        is_complete = len(seconds) > 2 or not fraction <= self._get_fraction() < 1
+        if not is_complete:
+            end_time = max(end_time, times[2])
         index = bisect_left(samples, (end_time - RECENT_FRACTION * seconds[1],))
         start_time, start_fraction = samples[max(0, index - 2)]
         row_seconds = (end_time - start_time) / (fraction - start_fraction)
+        fraction = 1.0 if is_complete else fraction
         return TaskProgress(self.request.attempt_id, seconds, fraction, row_seconds)
 
     async def call_shard(self, index: int, call: Callable[[str], Awaitable[Reply]]) -> Reply:

@@ -7,6 +7,7 @@ import asyncio
 
 import pytest
 
+from dualgap.coordinator.jobs.task_runner import TaskRunner
 from dualgap.errors import MemoryFullError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
@@ -273,6 +274,59 @@ def test_others_evaluate_the_rows_that_a_slow_worker_omits_from_passes(monkeypat
     experiment.cluster.bus.rules.append(stall_next_worker)
     experiment.simulation.run_scenario(run_job)
     assert not experiment.evicted_ids
+
+
+def test_short_gap_in_the_heartbeats_of_a_long_attempt_starts_no_backup_task(monkeypatch):
+    experiment, gaps = TaskExperiment(monkeypatch, "pass"), []
+
+    def delay_messages(source, target, name):
+        jobs = experiment.states[-1].jobs
+        if name == "Heartbeat" and source == "worker-0" and jobs and jobs[-1].round_count == 2:
+            gaps.append(source)
+            return 0.7 * (len(gaps) == 3)
+        return 4.0 * (name == "RunAttemptReply")
+
+    async def run_job():
+        await experiment.run_job("job", gap=0.01)
+        assert len(gaps) > 3 and "RunTask" not in names
+
+    names = set()
+    experiment.cluster.bus.send_observers.append(lambda source, target, name: names.add(name))
+    experiment.cluster.bus.rules.append(delay_messages)
+    experiment.simulation.run_scenario(run_job)
+
+
+def test_late_owners_beyond_the_limit_wait_for_the_running_races(monkeypatch):
+    def divide_task(runner, *arguments):
+        is_divided, attempt = original(runner, *arguments), runner._attempt
+        counts.append(len(attempt.divided_ids & attempt.groups.keys() & {*attempt.pending_tasks}))
+        return is_divided
+
+    def stall_workers(source, target, name):
+        return STALL_SECONDS * (name == "RunAttempt" and target in ("worker-0", "worker-1"))
+
+    original, counts = TaskRunner._divide_task, []
+    monkeypatch.setattr(TaskRunner, "_divide_task", divide_task)
+    monkeypatch.setattr("dualgap.scheduling.deadlines.MIN_RACE_LIMIT", 1)
+    first, second = TaskExperiment(monkeypatch, "statistics").run_with_rule(stall_workers)
+    assert max(counts) == 1
+    assert second.elapsed_seconds < first.elapsed_seconds + STALL_SECONDS / 4
+
+
+def test_rows_are_omitted_from_at_most_two_passes_in_a_row(monkeypatch):
+    experiment = Experiment(monkeypatch, constants=WITHOUT_PROBES)
+
+    def stall_worker(source, target, name):
+        is_due = name == "RunAttempt" and 1 <= experiment.states[-1].jobs[-1].round_count <= 3
+        return STALL_SECONDS * (is_due and target == "worker-0")
+
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=1e-6)
+        assert [record.included_workers for record in rounds[1:4]] == [WORKER_COUNT - 1] * 3
+        assert [record.unevaluated_block_count > 0 for record in rounds[1:4]] == [True, True, False]
+
+    experiment.cluster.bus.rules.append(stall_worker)
+    experiment.simulation.run_scenario(run_job)
 
 
 def test_evaluation_covers_blocks_without_an_owner(monkeypatch):

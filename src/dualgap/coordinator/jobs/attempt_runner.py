@@ -19,6 +19,8 @@ from dualgap.training.attempt import NO_WORKER, Attempt, Task
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import Phase, RunAttempt
 
+# After this many consecutive attempts without an owner's report, no pass omits its rows.
+MAX_MISSED_COUNT = 2
 OwnedBlocks = Mapping[str, tuple[int, ...]]
 
 
@@ -34,6 +36,7 @@ class AttemptRunner:
         self._feedback = feedback
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
         self._notifications = TaskSet()
+        self._missed_counts = Counter[str]()
         # The base of the last pass, and the owners without a complete result in it.
         self._late_ids: dict[Digest, list[str]] = {}
 
@@ -122,7 +125,8 @@ class AttemptRunner:
         }
         median = statistics.median_low(work.values() or [1.0])
         work = {key: value / median for key, value in work.items()}
-        times = AttemptTimes(attempt, self._timing, work, len(owned))
+        is_starved = any(self._missed_counts[key] >= MAX_MISSED_COUNT for key in attempt.groups)
+        times = AttemptTimes(attempt, self._timing, work, len(owned), is_starved)
         self._pool.has_backup_pass = attempt.request.phase == "pass" and times.allows_backups
         runner = TaskRunner(
             self._term,
@@ -137,6 +141,9 @@ class AttemptRunner:
         seconds = await runner.run_tasks(self._late_ids.get(base, ()) if is_evaluation else ())
         if attempt.request.phase == "pass":
             self._late_ids = {base: list(filter(attempt.list_missing_blocks, attempt.groups))}
+        if not is_evaluation:
+            missed_ids = attempt.groups.keys() - attempt.reports
+            self._missed_counts = Counter({key: self._missed_counts[key] + 1 for key in missed_ids})
         attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * seconds)
         return times
 

@@ -111,10 +111,10 @@ class TaskRunner:
         seconds = self._term.membership.time - membership_time + self._term.get_tick_seconds()
         return min(seconds, self._term.context.get_monotonic_time() - start_time)
 
-    def _is_silent(self, worker_id: str) -> bool:
+    def _is_silent(self, worker_id: str, min_seconds: float = 0.0) -> bool:
         membership = self._term.membership
         seconds = membership.time - membership.members[worker_id].last_heartbeat_time
-        return seconds > membership.min_absence_seconds
+        return seconds > max(min_seconds, membership.min_absence_seconds)
 
     def _check_workers(self) -> None:
         time = self._term.membership.time  # It advances once per tick.
@@ -137,6 +137,8 @@ class TaskRunner:
         self._attempt.exclude_task(task_id)
         self._late_ids.add(worker_id := self._attempt.tasks[task_id].worker_id)
         self._failed_ids.add(worker_id)
+        self._times.record_failures(len(self._failed_ids - {NO_WORKER}))
+        self._pool.has_backup_pass &= self._times.allows_backups
 
     def _is_closed(self, deadlines: Deadlines) -> bool:
         attempt, seconds = self._attempt, self._get_elapsed_seconds()
@@ -145,14 +147,18 @@ class TaskRunner:
         if attempt.request.phase != "pass":
             has_failure = len(self._failed_ids) > 1
             return has_failure and seconds > self._progress_seconds + attempt.request.timeout
-        worker_ids = (task.worker_id for task in attempt.pending_tasks.values())
+        silence_seconds = self._times.compute_silence_seconds(seconds)
+        tasks = attempt.pending_tasks.values()
         return deadlines.close_seconds < math.inf and (
-            seconds >= deadlines.close_seconds or all(map(self._is_silent, worker_ids))
+            seconds >= deadlines.close_seconds
+            or all(self._is_silent(task.worker_id, silence_seconds) for task in tasks)
         )
 
     def _update_tasks(self, deadlines: Deadlines) -> None:
         """Cancel the tasks that others have finished, and divide those that are late."""
         attempt, seconds = self._attempt, self._get_elapsed_seconds()
+        silence_seconds = self._times.compute_silence_seconds(seconds)
+        race_count = self._times.count_allowed_races()
         late_tasks = set(self._times.list_late_backups(seconds))
         if seconds > deadlines.late_seconds:
             late_tasks.update(attempt.groups)
@@ -161,7 +167,11 @@ class TaskRunner:
             is_changed = is_duplicated and task.owner_id in self._reported_owner_ids
             if is_changed and not attempt.list_missing_blocks(task_id):
                 self._cancel_task(task_id)
-            elif task_id in late_tasks or self._is_silent(task.worker_id):
+            elif task_id in late_tasks or self._is_silent(task.worker_id, silence_seconds):
+                if task_id in attempt.groups and task_id not in self._late_ids:
+                    race_count -= 1
+                    if race_count < 0 and self._times.allows_backups:
+                        continue
                 self._late_ids.add(task.worker_id)
         self._reported_owner_ids.clear()
         task_count = len(attempt.tasks)
@@ -176,7 +186,8 @@ class TaskRunner:
             # Loading its backup tasks slows a worker down, which must not start further ones.
             is_exempt = owner_id in self._late_ids or owner_id in self._backup_worker_ids
             if owner_id in self._open_ids and not is_exempt:
-                if not self._divide_task(owner_id, forecast, forecast[owner_id]):
+                is_allowed = self._times.count_allowed_races() > 0
+                if not (is_allowed and self._divide_task(owner_id, forecast, forecast[owner_id])):
                     break
                 self._late_ids.add(owner_id)
         if not is_blocked:

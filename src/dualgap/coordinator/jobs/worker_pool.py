@@ -230,8 +230,8 @@ class WorkerPool:
         for worker_id in list(self.workers):
             self._check_worker(worker_id, deadline_seconds)
         self._admit_workers()
-        is_due = self._needs_plan and membership.time >= self._deferral_end_time
-        if is_due and self.workers and self._is_membership_settled():
+        is_deferred = self.has_backup_pass and membership.time < self._deferral_end_time
+        if self._needs_plan and not is_deferred and self.workers and self._is_membership_settled():
             self._needs_plan = False
             self._update_shares()
             self._update_targets()

@@ -1,0 +1,24 @@
+from types import SimpleNamespace
+
+import pytest
+
+from dualgap.training.messages import ShardServers
+from dualgap.worker.attempt_control import AttemptControl
+
+
+@pytest.mark.parametrize(("last_fraction", "row_seconds"), [(1.0, 10.0), (0.9, 60.0)])
+def test_time_without_progress_lowers_the_speed_only_before_the_last_row(
+    last_fraction, row_seconds
+):
+    """Statistics encode their sums before their rows end."""
+    state = SimpleNamespace(time=0.0, fraction=0.0)
+    request = SimpleNamespace(attempt_id=(1, 1), shards=ShardServers((), b""))
+    control = AttemptControl(request, lambda: state.time)
+    clock = control.start_rows(lambda: state.fraction, 0.0)
+    for index in range(1, round(10 * last_fraction) + 1):
+        state.time, state.fraction = float(index), index / 10
+        assert index == 10 or clock() == 0  # No call follows the last rows.
+    state.time += 5
+    progress = control.get_progress()
+    assert (progress.seconds, progress.fraction) == ((0.0, state.time), last_fraction)
+    assert progress.row_seconds == pytest.approx(row_seconds)
