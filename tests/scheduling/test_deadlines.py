@@ -68,9 +68,9 @@ def test_pass_of_few_workers_closes_near_the_median_unless_it_has_probes():
 @pytest.mark.parametrize("probes", [(), ("probe",)])
 def test_pass_omits_the_rows_of_many_failed_workers_unless_it_has_probes(probes):
     times = create_times([], 64, probes=probes)
-    times.record_failures(8)
+    times.record_missing_owners(8)
     assert times.allows_backups
-    times.record_failures(9)
+    times.record_missing_owners(9)
     assert times.allows_backups == bool(probes)
 
 
@@ -119,6 +119,13 @@ def test_progress_of_most_owners_exposes_a_straggler_before_any_report():
     assert (forecast["0"], forecast["63"]) == (10.0, 42.0)
     free_times = times.compute_free_times(map(str, range(32)), forecast, 6.0)
     assert 15 < times.plan_backups(1.0, 1.0, free_times).end_time < 17
+
+
+def test_costly_backup_tasks_raise_the_threshold_of_a_race():
+    times, free_times = create_times([10.0] * 43, 64), dict.fromkeys(map(str, range(43)), 12.0)
+    assert times.plan_backups(1.0, 1.0, free_times).end_time < 17
+    times._timing.backup_seconds.extend([9.0, 10.0, 25.0])
+    assert times.plan_backups(1.0, 1.0, free_times).end_time > 24
 
 
 def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():

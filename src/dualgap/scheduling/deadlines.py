@@ -15,7 +15,8 @@ from dualgap.scheduling.timing import Timing, compute_deadline, count_quorum
 from dualgap.solver.parameters import StepKind
 from dualgap.training.attempt import Attempt
 
-# An owner is late after this multiple of the median time, whatever its progress.
+# An owner without a forecast is late after this multiple of the median time, and any other after
+# its square.
 LATE_FACTOR = 1.5
 # A backup task is late after this multiple of the others' time. A pass closes after this multiple
 # of the time at which its owners are late.
@@ -29,7 +30,7 @@ MIN_GAIN = 0.2
 MIN_EARLY_GAIN, MIN_EARLY_GAIN_SECONDS = 0.4, 2.0
 # The loads of backup tasks delay other workers. So at most this fraction of the running owners is
 # raced at once, or this many.
-MAX_RACED_FRACTION, MIN_RACE_LIMIT = 1 / 8, 4
+MAX_RACED_FRACTION, MIN_RACE_LIMIT = 1 / 8, 2
 # A load can delay heartbeats, so a worker is silent only after this fraction of a round.
 SILENCE_FRACTION = 0.25
 # The reports of this fraction of the owners give the typical times. One with less than the second
@@ -130,6 +131,7 @@ class AttemptTimes:
     def record_report(self, task_id: str, time: float) -> None:
         if (result := self._attempt.reports.get(task_id)) is None:
             self._backup_seconds.append(time - self._start_times[task_id])
+            self._timing.backup_seconds.append(self._backup_seconds[-1])
         else:
             stages = split_stages(result)
             self._owner_seconds.append(max(time, sum(stages)))
@@ -138,8 +140,8 @@ class AttemptTimes:
                 self._typical = None
         self._last_report_time = time
 
-    def record_failures(self, worker_count: int) -> None:
-        """The backup tasks for many workers cost a pass more than their omitted rows."""
+    def record_missing_owners(self, worker_count: int) -> None:
+        """Backup tasks for many late or failed workers cost a pass more than omitted rows."""
         self.allows_backups &= not (self._may_omit_rows and worker_count > self._race_limit)
 
     def record_obstruction(self, time: float) -> None:
@@ -235,6 +237,7 @@ class AttemptTimes:
         )
         worker_ids = [key for key, time in free_times.items() if time <= end_time]
         worker_ids.sort(key=free_times.__getitem__)
+        end_time = max(end_time, ordered[0] + statistics.median(self._timing.backup_seconds or [0]))
         has_quorum = len(self._owner_seconds) >= count_quorum(len(self._work))
         early_gain = max(MIN_EARLY_GAIN * median, min(median, MIN_EARLY_GAIN_SECONDS))
         gain = MIN_GAIN * median if has_quorum else early_gain
@@ -246,7 +249,8 @@ class AttemptTimes:
         return self._race_limit - len(raced_ids)
 
     def compute_silence_seconds(self, time: float) -> float:
-        return SILENCE_FRACTION * max(time, self._timing.get_round_seconds())
+        seconds = SILENCE_FRACTION * max(time, self._timing.get_round_seconds())
+        return max(seconds, self._timing.pass_seconds)
 
     def get_work(self, owner_id: str) -> float:
         return self._work.get(owner_id, 1.0)

@@ -13,6 +13,8 @@ RELOAD_FRACTION = 0.3 / 0.7
 TRANSFER_TIMEOUT_DEADLINES = 4
 # Omitting rows from a pass, or having others scan them, costs this multiple of their time.
 LATE_ROW_COST = 1.5
+# A thread's time in a pass, for each unit of the cost in assignment.py.
+SECONDS_PER_COST = 1e-8
 
 
 def count_quorum(worker_count: int) -> int:
@@ -30,11 +32,16 @@ def compute_deadline(median_seconds: float, pending_count: int, worker_count: in
 
 
 class Timing:
-    """The times of one job. Its owner keeps reload_seconds and absence_seconds current."""
+    """The times of one job. Its owner keeps the public attributes current.
+
+    pass_seconds is the time that the size of the rows suggests for a pass. A worker with that many
+    may stall for as long, and no measurement is available in a first round or after a short one.
+    """
 
     def __init__(self, previous_deadline_seconds: float | None, min_round_seconds: float) -> None:
         """The arguments apply until the first round has been recorded."""
-        self.reload_seconds = self.absence_seconds = 0.0
+        self.reload_seconds = self.absence_seconds = self.pass_seconds = 0.0
+        self.backup_seconds = deque[float](maxlen=32)
         deadline_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
         self._initial_seconds = max(deadline_seconds / ROUNDS_PER_DEADLINE, min_round_seconds)
         self._round_seconds = deque[float](maxlen=5)
@@ -46,12 +53,12 @@ class Timing:
 
     def get_deadline_seconds(self) -> float:
         round_seconds = statistics.median_high(self._round_seconds or [self._initial_seconds])
-        seconds = ROUNDS_PER_DEADLINE * round_seconds + self.reload_seconds
+        seconds = ROUNDS_PER_DEADLINE * max(round_seconds, self.pass_seconds) + self.reload_seconds
         return max(MIN_DEADLINE_SECONDS, 2 * self.absence_seconds, self._backoff_factor * seconds)
 
     def get_stall_seconds(self) -> float:
         """Return the time for which a healthy worker may stall."""
-        return max(MIN_DEADLINE_SECONDS / 2, self.absence_seconds)
+        return max(MIN_DEADLINE_SECONDS / 2, self.absence_seconds, self.pass_seconds)
 
     def get_transfer_timeout(self) -> float:
         return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()

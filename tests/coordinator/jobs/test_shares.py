@@ -9,6 +9,7 @@ from dualgap.coordinator.jobs.block_loader import BlockLoader
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
+from dualgap.scheduling.timing import SECONDS_PER_COST
 from dualgap.training.messages import CacheBlocks, LoadBlocks, RunAttempt
 from dualgap.worker.node import HANDOVER_TIMEOUT
 from tests.coordinator.jobs.test_memory_limits import ENDLESS
@@ -105,6 +106,36 @@ def test_pause_of_under_one_deadline_moves_nothing(experiment):
         assert not experiment.load_counts
 
     experiment.run_during_job(pause_worker)
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_stalls_of_workers_with_many_rows_move_nothing(experiment, monkeypatch, has_new_leader):
+    """The rows suggest 7 s for a pass, as at the target size, and stalls last 5.5 s."""
+
+    async def stall_workers():
+        for machine in experiment.cluster.list_machines("worker")[:3]:
+            if has_new_leader:
+                (leader,) = experiment.cluster.list_leaders()
+                leader.begin_outage(loses_power=False)
+                leader.end_outage()
+            machine.loop.pause_count += 1
+            await asyncio.sleep(5.5)
+            machine.loop.resume_process()
+            await experiment.wait_for_rounds(2)
+        assert {count for item in experiment.block_counts.values() for count in item.values()} == {
+            EQUAL_COUNT
+        }
+
+    def create_pool(pool, *arguments):
+        initialize(pool, *arguments)
+        pool._cost = 7 * WORKER_COUNT / SECONDS_PER_COST
+
+    initialize = WorkerPool.__init__
+    monkeypatch.setattr(WorkerPool, "__init__", create_pool)
+    monkeypatch.setitem(ENDLESS, "method", "anchored")
+    monkeypatch.setattr("dualgap.scheduling.deadlines.MIN_BACKUP_PASS_OWNER_COUNT", 0)
+    experiment.run_during_job(stall_workers)
+    assert not experiment.evicted_ids
 
 
 def test_different_slow_worker_in_each_round_moves_nothing(experiment):

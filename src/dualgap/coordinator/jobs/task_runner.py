@@ -14,7 +14,7 @@ from dualgap.coordinator.state.term import Term
 from dualgap.errors import CallTimeoutError, DualgapError
 from dualgap.membership.heartbeats import GetIdentity
 from dualgap.runtime.tasks import TaskSet
-from dualgap.scheduling.deadlines import AttemptTimes, Deadlines
+from dualgap.scheduling.deadlines import LATE_FACTOR, AttemptTimes, Deadlines
 from dualgap.scheduling.timing import count_quorum
 from dualgap.training.attempt import NO_WORKER, Attempt, Task
 from dualgap.training.job_feedback import JobFeedback
@@ -137,7 +137,7 @@ class TaskRunner:
         self._attempt.exclude_task(task_id)
         self._late_ids.add(worker_id := self._attempt.tasks[task_id].worker_id)
         self._failed_ids.add(worker_id)
-        self._times.record_failures(len(self._failed_ids - {NO_WORKER}))
+        self._times.record_missing_owners(len(self._failed_ids - {NO_WORKER}))
         self._pool.has_backup_pass &= self._times.allows_backups
 
     def _is_closed(self, deadlines: Deadlines) -> bool:
@@ -160,8 +160,15 @@ class TaskRunner:
         silence_seconds = self._times.compute_silence_seconds(seconds)
         race_count = self._times.count_allowed_races()
         late_tasks = set(self._times.list_late_backups(seconds))
+        forecast, is_blocked = self._times.forecast_owners(seconds), False
         if seconds > deadlines.late_seconds:
-            late_tasks.update(attempt.groups)
+            missing_ids = attempt.groups.keys() & (attempt.pending_tasks.keys() | self._failed_ids)
+            self._times.record_missing_owners(len(missing_ids))
+            # An owner that is about to report would win a race anyway.
+            is_trusted = (
+                self._times.allows_backups and seconds < LATE_FACTOR * deadlines.late_seconds
+            )
+            late_tasks.update(attempt.groups.keys() - (forecast if is_trusted else ()))
         for task_id, task in list(attempt.pending_tasks.items()):
             is_duplicated = task_id in attempt.divided_ids or task_id not in attempt.groups
             is_changed = is_duplicated and task.owner_id in self._reported_owner_ids
@@ -175,7 +182,6 @@ class TaskRunner:
                 self._late_ids.add(task.worker_id)
         self._reported_owner_ids.clear()
         task_count = len(attempt.tasks)
-        forecast, is_blocked = self._times.forecast_owners(seconds), False
         for task_id in list(self._open_ids):
             is_late = attempt.tasks[task_id].worker_id in self._late_ids
             if is_late or task_id not in attempt.pending_tasks:

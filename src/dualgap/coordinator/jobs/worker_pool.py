@@ -20,13 +20,13 @@ from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.membership.liveness import Member
 from dualgap.runtime.concurrency import Notifier
 from dualgap.runtime.tasks import TaskSet
-from dualgap.scheduling.assignment import BALANCE_TOLERANCE, BlockAssignment
+from dualgap.scheduling.assignment import BALANCE_TOLERANCE, ROW_COST, BlockAssignment
 from dualgap.scheduling.deadlines import AttemptTimes
 from dualgap.scheduling.history import find_block_ids
 from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.progress import split_stages
 from dualgap.scheduling.throughput import MIN_SHARE, SLOW_SHARE, AttemptTime
-from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum
+from dualgap.scheduling.timing import RELOAD_FRACTION, SECONDS_PER_COST, Timing, count_quorum
 from dualgap.training.attempt import Attempt
 from dualgap.training.block_table import BlockTable
 from dualgap.training.manifest import DualGroup, GroupIndex, Manifest, Plan
@@ -34,9 +34,8 @@ from dualgap.training.memory import MAX_MEMORY_FRACTION, compute_row_capacity
 from dualgap.training.messages import LoadBlocks
 
 logger = logging.getLogger(__name__)
-# Heartbeats continue during a pass, so long rounds do not need longer timeouts than these. A worker
-# is absent after the first, and loses its blocks after the second.
-MAX_ABSENCE_SECONDS, MAX_SILENCE_SECONDS = 4.0, 10.0
+# Heartbeats continue during a pass, so a node is absent after this time, however long a round is.
+MAX_ABSENCE_SECONDS = 4.0
 MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
 # The delay that is assumed for a worker that sends heartbeats, but misses an attempt.
@@ -79,6 +78,7 @@ class WorkerPool:
         self._loader = BlockLoader(
             term, table, self.scheduler, timing, self._create_load, self._record_batch
         )
+        self._cost = float(table.nonzero_counts.sum() + ROW_COST * table.row_counts.sum())
         self._byte_count = int(table.byte_counts.sum())
         self._throughput = term.worker_history.throughput
         self._previous_owners = {group.worker_id for group in cached_groups}
@@ -92,6 +92,7 @@ class WorkerPool:
         self._attempt_time, self._attempt_fractions = 0.0, dict[str, float]()
         # The start time of the first attempt that each worker has missed since its last report.
         self._missed_times: dict[str, float] = {}
+        self._closed_id = 0, 0
         # Loads would fetch the same rows as those tasks, and duals that they are about to replace.
         self.has_backup_pass, self._deferral_end_time = False, 0.0
         self._consecutive_errors = Counter[str]()
@@ -182,6 +183,7 @@ class WorkerPool:
 
     def finish_attempt(self, attempt: Attempt, attempt_times: AttemptTimes) -> None:
         """Update the shares from a closed attempt. Blocks may start to move."""
+        self._closed_id = attempt.request.attempt_id
         self.has_backup_pass, self._deferral_end_time = False, 0.0
         members, quorum = self._term.membership.members, max(1, count_quorum(len(attempt.groups)))
         deadline_seconds = self._timing.get_deadline_seconds()
@@ -223,6 +225,9 @@ class WorkerPool:
         reload_bytes = RELOAD_FRACTION * self._byte_count / max(1, len(self.workers))
         timing.reload_seconds = self._throughput.estimate_load_seconds(reload_bytes)
         timing.absence_seconds = membership.min_absence_seconds
+        self._admit_workers()
+        thread_count = sum(worker.thread_count for worker in self.workers.values())
+        timing.pass_seconds = SECONDS_PER_COST * self._cost / (thread_count or math.inf)
         deadline_seconds = timing.get_deadline_seconds()
         absence_seconds = min(MAX_ABSENCE_SECONDS, deadline_seconds / 2)
         self._term.job_slots.set_absence_seconds(self.slot, absence_seconds)
@@ -319,18 +324,24 @@ class WorkerPool:
 
     def _check_delay(self, member: Member, deadline_seconds: float) -> None:
         membership, worker_id = self._term.membership, member.identity.node_id
+        if any(
+            item.attempt_id > self._closed_id and item.fraction for item in member.load.progress
+        ):
+            self._missed_times.pop(
+                worker_id, None
+            )  # It has pulled a later model, so it is only slow.
         if membership.time > member.last_heartbeat_time + membership.min_absence_seconds:
             self._missed_times.pop(worker_id, None)  # A pause counts from the last heartbeat.
         if (missed_time := self._missed_times.get(worker_id, math.inf)) < self._attempt_time:
             report_time = self._attempt_time + self._timing.get_round_seconds()
             if membership.time > max(missed_time + deadline_seconds, report_time):
                 return self._evict_worker(worker_id, "it has sent no report for a deadline", True)
-        if self._is_live(member):
+        is_stalled = membership.time < member.last_heartbeat_time + self._timing.pass_seconds
+        if is_stalled or self._is_live(member):
             self._needs_plan |= self._silence_end_times.pop(worker_id, None) is not None
             self._needs_plan |= member.load.is_stopping and bool(self.shares.get(worker_id))
         elif worker_id not in self._silence_end_times:
-            seconds = min(MAX_SILENCE_SECONDS, deadline_seconds)
-            self._silence_end_times[worker_id] = member.last_answered_time + seconds
+            self._silence_end_times[worker_id] = member.last_answered_time + deadline_seconds
             self.scheduler.cancel_loads(worker_id)
             self._needs_plan = True
         if membership.time > self._silence_end_times.get(worker_id, math.inf):
@@ -376,7 +387,8 @@ class WorkerPool:
     def _is_membership_settled(self) -> bool:
         """Delay an assignment while workers may return, so that a few do not load all rows."""
         membership = self._term.membership
-        if membership.time < FAILOVER_SECONDS and not self._previous_owners <= self.workers.keys():
+        seconds = max(FAILOVER_SECONDS, self._timing.pass_seconds)
+        if membership.time < seconds and not self._previous_owners <= self.workers.keys():
             return False
         recent = membership.list_recent_members("worker", 3 * self._timing.get_deadline_seconds())
         return 2 * sum(map(membership.is_live, recent)) >= len(recent)
