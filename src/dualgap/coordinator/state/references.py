@@ -1,7 +1,7 @@
 """Finds the blobs that a root references, directly or through other records."""
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
@@ -52,6 +52,8 @@ References = dict[Digest, type[Record] | None]
 RecordKey = tuple[Digest, type[Record]]
 # About the encoded size of a BlockReference.
 BYTES_PER_REFERENCE = 100
+# So many dictionary operations count as one item of a slice. Each selection adds a record per file.
+ENTRIES_PER_ITEM = 8
 
 
 def list_references(record: Record) -> References:
@@ -103,15 +105,25 @@ def list_references(record: Record) -> References:
     return {digest: kind for digest, kind in references.items() if digest}
 
 
-def _list_record_keys(level: Sequence[References]) -> list[RecordKey]:
-    items = (item for references in level for item in references.items())
-    return list(dict.fromkeys((digest, kind) for digest, kind in items if kind))
+def _list_record_keys(level: Sequence[References]) -> Steps[list[RecordKey]]:
+    keys: dict[RecordKey, None] = {}
+    for references in level:
+        keys.update(((digest, kind), None) for digest, kind in references.items() if kind)
+        yield 1 + len(references) // ENTRIES_PER_ITEM
+    return list(keys)
 
 
-def _remove_references(references: References, removed: Sequence[References]) -> None:
+def _add_references(references: References, added: Sequence[References]) -> Steps[None]:
+    for other in added:
+        references.update(other)
+        yield 1 + len(other) // ENTRIES_PER_ITEM
+
+
+def _remove_references(references: References, removed: Sequence[References]) -> Steps[None]:
     for other in removed:
         for digest in references.keys() & other.keys():
             del references[digest]
+        yield 1 + min(len(references), len(other)) // ENTRIES_PER_ITEM
 
 
 class ReferenceGraph:
@@ -131,18 +143,10 @@ class ReferenceGraph:
         level = [list_references(root)]
         visited: dict[RecordKey, References | None] = {}
         referenced: References = {}
-
-        def list_unvisited_keys() -> Steps[list[RecordKey]]:
-            keys: dict[RecordKey, None] = {}
-            for references in level:
-                referenced.update(references)
-                keys.update(dict.fromkeys(_list_record_keys([references])))
-                yield 1 + len(references) // 8
-            return [key for key in keys if key not in visited]
-
         while level:
-            keys = await run_in_slices(list_unvisited_keys())
-            children = await self.read_references(keys)
+            await run_in_slices(_add_references(referenced, level))
+            keys = await run_in_slices(_list_record_keys(level))
+            children = await self.read_references(keys, is_needed=lambda key: key not in visited)
             visited.update(children)
             level = list(filter(None, children.values()))
         for key in unused_keys - visited.keys():
@@ -160,14 +164,16 @@ class ReferenceGraph:
         new_blobs: References = {}
         distance, is_complete = 0, True
         while level:
-            added = {digest: kind for references in level for digest, kind in references.items()}
+            added: References = {}
+            await run_in_slices(_add_references(added, level))
             for index in range(distance + 1):
                 if added and index == len(base_levels):
                     base_levels.append(await self._read_next_level(base_levels[-1]))
                 if added:
-                    _remove_references(added, base_levels[index])
+                    await run_in_slices(_remove_references(added, base_levels[index]))
             new_blobs.update(added)
-            children = await self.read_references(_list_record_keys([added]), contents)
+            keys = await run_in_slices(_list_record_keys([added]))
+            children = await self.read_references(keys, contents)
             level = list(filter(None, children.values()))
             distance, is_complete = distance + 1, is_complete and None not in children.values()
         return [digest for digest in new_blobs if digest not in contents], is_complete
@@ -187,15 +193,29 @@ class ReferenceGraph:
 
     async def _read_next_level(self, level: Sequence[References]) -> list[References]:
         """A record whose last read failed is skipped, or it would delay every commit."""
-        keys = [key for key in _list_record_keys(level) if self._cache.get(key, {}) is not None]
-        return list(filter(None, (await self.read_references(keys)).values()))
+        keys = await run_in_slices(_list_record_keys(level))
+        children = await self.read_references(
+            keys, is_needed=lambda key: self._cache.get(key, {}) is not None
+        )
+        return list(filter(None, children.values()))
 
     async def read_references(
-        self, keys: Sequence[RecordKey], known_contents: Mapping[Digest, Buffer] | None = None
+        self,
+        keys: Sequence[RecordKey],
+        known_contents: Mapping[Digest, Buffer] | None = None,
+        is_needed: Callable[[RecordKey], bool] = lambda key: True,
     ) -> dict[RecordKey, References | None]:
-        """Return the references of each record, or None if it is unreadable."""
-        children = {key: self._cache.get(key) for key in keys}
-        uncached = [key for key, references in children.items() if references is None]
+        """Return the references of each needed record, or None if it is unreadable."""
+        children, uncached = dict[RecordKey, References | None](), list[RecordKey]()
+
+        def find_cached_records() -> Steps[None]:
+            for key in filter(is_needed, keys):
+                children[key] = references = self._cache.get(key)
+                if references is None:
+                    uncached.append(key)
+                yield 1
+
+        await run_in_slices(find_cached_records())
         contents: dict[Digest, Buffer | None] = dict(known_contents or {})
         if digests := [digest for digest, _ in uncached if digest not in contents]:
             results = await self._blobs.get_available_blobs(digests, RECORD_TIMEOUT)
