@@ -49,7 +49,20 @@ One partition of the target size (6.2e6 rows in 120 blocks, 397 MB), with the fi
 | All 24 | 748,000 | 1.5 to 1.7 | 1.5 to 1.8 | 23.7 |
 
 So a worker's 21 partitions need 70 core-seconds, or 9 s, without its calls and digests. It sends 2 GB, which takes 18 s, so the links should be the limit. The leader plans a model in 0.11 s, and its plan has 2.5 MB.
-In `smoke`, on three cores of a machine with a load average of 145, a scan with one filter took 15 s, and the next one with 23 took 42 s. All models had finished after 98 s.
+
+`smoke` ran three times with all nodes and clients on three cores, which other programs used too (load average 90 to 200). Its selections have a few rows per partition, so it measures the fixed costs.
+
+| Seconds | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| The scan with the first filter, and that with the other 23 | 15, 42 | 11, 36 | 16, 36 |
+| Until all 24 models had finished | 98 | 71 | 90 |
+| The refresh beside them | 16.5 | 13.6 | 13.3 |
+| The 99th percentile of version reads, and that in the refresh before | 1.24, 0.04 | 0.27, 0.10 | 0.51, 0.10 |
+
+The refresh before took 6.4 s in run 1 and 7.8 s in run 3. So on shared cores neither the refresh nor the reads keep their time: the refresh's import suspends no scan, and its job no request that has started.
+
+Each model adds a block list for each partition to the root's references. With 24 models of 1,344 partitions, the commit of any submission compared them for 90 to 100 ms without yielding.
+In slices, which run 3 had, its longest callback takes 5 ms.
 
 **Wrong guess:** that pending rows can hold a write sequence. That stops all garbage collection, and a suspended scan can wait for as long as the main job writes states. They now share a lease, as an import has.
 An expired partition can then disappear during a scan, so an error of a scan refuses a submission only if its datasets are unchanged.
