@@ -12,7 +12,7 @@ from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.summary import summarize_rows
 from dualgap.schema.specification import FeatureSpecification
-from dualgap.training import memory
+from dualgap.training import memory, planning
 from dualgap.training.planning import WarmStart, create_plan
 
 ROW_COUNT, ROW_LENGTH = 4000, 25
@@ -102,3 +102,11 @@ def test_warm_start_abandons_the_shards_of_a_nominal_dimension():
     previous = replace(previous, problem=replace(previous.problem, shard_count=600))
     plan = plan_job(partitions, previous)
     assert (plan.problem.shard_count, plan.inherits_duals) == (2, True)
+
+
+@pytest.mark.parametrize(
+    ("column_count", "server_count", "expected_count"),
+    [(2**24, 2, 16), (2**28, 32, 256), (2**29, 64, 256), (10**9, 128, 512), (2**31, 128, 1024)],
+)
+def test_shards_grow_before_they_become_numerous(column_count, server_count, expected_count):
+    assert planning._count_shards(column_count, server_count) == expected_count

@@ -36,8 +36,10 @@ from dualgap.training.weighting import compute_weightings, inherit_weightings
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
-# The temporary arrays of a larger shard would be mapped and unmapped at every use.
-MAX_SHARD_FEATURES = 2**20
+# Smaller shards need smaller temporary arrays, and spread more evenly after the loss of a server.
+PREFERRED_SHARD_FEATURES, MAX_SHARD_FEATURES = 2**20, 2**21
+# Each shard costs every task a fixed time under the GIL, so shards grow before they exceed this.
+MAX_PREFERRED_SHARD_COUNT = 256
 # Shards are also the unit of work for threads, so few servers host several large ones each.
 MIN_PARALLEL_SHARD_COUNT, PARALLEL_SHARD_FEATURES = 8, 65_536
 # Another shard count costs a warm start its sums, so it keeps one within these ratios.
@@ -273,10 +275,9 @@ def _list_partitions(
 def _count_shards(column_count: int, server_count: int) -> int:
     server_count = max(1, server_count)
     parallel_count = min(MIN_PARALLEL_SHARD_COUNT, column_count // PARALLEL_SHARD_FEATURES)
-    per_server = max(
-        parallel_count // server_count,
-        math.ceil(column_count / (server_count * MAX_SHARD_FEATURES)),
-    )
+    preferred_count = min(MAX_PREFERRED_SHARD_COUNT, column_count / PREFERRED_SHARD_FEATURES)
+    required_count = max(preferred_count, column_count / MAX_SHARD_FEATURES)
+    per_server = max(parallel_count // server_count, math.ceil(required_count / server_count))
     return max(1, min(per_server * server_count, math.ceil(column_count / MIN_SHARD_FEATURES)))
 
 

@@ -91,7 +91,8 @@ class WorkerJob:
     ) -> WorkerResult | TransferFailure:
         if not request.blocks:
             return await self.run_attempt(control)
-        store, exchange = self._store.create_temporary_store(), ShardExchange(self._context, True)
+        store = self._store.create_temporary_store()
+        exchange = ShardExchange(self._context, parent=self._exchange)
         # Backup tasks compute in turn, but beside the worker's own, which hides their transfers.
         store.lock = self._backup_lock
         job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem)

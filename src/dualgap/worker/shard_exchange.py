@@ -5,11 +5,12 @@ import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from typing import TypeVar
 
 from dualgap.errors import DualgapError, InternalError, UnavailableError, UnknownFeatureSetError
 from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
-from dualgap.runtime.concurrency import Notifier, gather_results, has_task_failed, run_blocking_if
+from dualgap.runtime.concurrency import Notifier, gather_results, has_task_failed, run_blocking
 from dualgap.runtime.tasks import TaskSet
 from dualgap.solver.exchange.feature_sets import MAX_INLINE_FEATURE_COUNT, Announcement, FeatureSet
 from dualgap.solver.exchange.selections import (
@@ -28,6 +29,9 @@ from dualgap.worker.attempt_control import AttemptControl
 logger = logging.getLogger(__name__)
 # While models arrive, the records are set for at least this many features at a time.
 MIN_BATCH_FEATURE_COUNT = 2**22
+# Decoding releases the GIL many times per shard, and the event loop would wait for it each time.
+MAX_INLINE_SHARD_COUNT = 32
+Result = TypeVar("Result")
 Models = Sequence[SelectedModel | None]
 ApplyModels = Callable[[Models], Awaitable[None]]
 SendQuery = Callable[[ModelQuery], Awaitable[ModelSelection | None]]
@@ -37,11 +41,15 @@ class ShardExchange:
     """It keeps the last model of one feature space, from job to job, so that pulls bring changes.
 
     An attempt uses only models with the digest of its base, and so never an uncommitted one.
-    A temporary exchange serves one backup task, whose sets the servers keep only until its push.
+    One with a parent is temporary: it serves one backup task, whose sets the servers keep only
+    until its push.
     """
 
-    def __init__(self, context: NodeContext, is_temporary: bool = False) -> None:
-        self._context, self.is_temporary = context, is_temporary
+    def __init__(self, context: NodeContext, parent: "ShardExchange | None" = None) -> None:
+        self._context, self.is_temporary = context, parent is not None
+        self._thread_slots: asyncio.Semaphore = (
+            parent._thread_slots if parent else asyncio.Semaphore(context.thread_count + 1)
+        )
         self._models: list[SelectedModel | None] = []
         self._tasks = TaskSet()
         # The attempt whose step gives the prefetched models, and each shard's address and pull.
@@ -194,16 +202,10 @@ class ShardExchange:
             return await send_query(pull.query)
 
         is_long = features.feature_count > MAX_INLINE_FEATURE_COUNT
+        is_long |= len(self._models) > MAX_INLINE_SHARD_COUNT
         is_changed = known is not None and known.features.digest != features.digest
-        pull = await run_blocking_if(
-            is_long and is_changed,
-            ModelPull,
-            features,
-            known,
-            is_temporary,
-            False,
-            needs_plain_drifts,
-        )
+        create_pull = partial(ModelPull, features, known, is_temporary, False, needs_plain_drifts)
+        pull = await self._run_codec(is_long and is_changed, create_pull)
         try:
             reply = await send_pull()
         except UnknownFeatureSetError:
@@ -213,12 +215,22 @@ class ShardExchange:
             return None
         self._traffic["model_bytes"] += reply.count_bytes()
         try:
-            return await run_blocking_if(is_long, pull.decode_reply, reply)
+            return await self._run_codec(is_long, partial(pull.decode_reply, reply))
         except ChecksumError:
             logger.exception("model_changes_discarded")
             return await self._pull_model(
                 send_query, features, None, is_temporary, needs_plain_drifts
             )
+
+    async def _run_codec(self, is_long: bool, function: Callable[[], Result]) -> Result:
+        """Queue long calls on the event loop, where a cancellation removes them at once.
+
+        When the loop falls behind, the threads become idle and stop competing for the GIL.
+        """
+        if not is_long:
+            return function()
+        async with self._thread_slots:
+            return await run_blocking(function)
 
 
 def is_large(sets: Sequence[FeatureSet]) -> bool:
