@@ -84,6 +84,31 @@ Wrong guesses:
 - That more threads are never slower. A shard's Python code takes 25 to 170 us, and passing the GIL tripled the time of small shards.
 - That a smaller hash table or a larger `target_length` would stop zstd's matching. The first changed nothing, and the second disables the entropy coder.
 
+## Stalls of the event loop
+
+In the second run at the target size, with 1,024 shards, the heartbeats of workers with several backup tasks took 2 to 5.6 s, and the leader evicted them. Those workers used only 1.5 to 2 of 8 cores, and held the GIL for 50% to 73% of the time.
+Each task put a call for every shard into the thread pool's queue. All threads of the pool then competed with the event loop for the GIL, other work queued behind those calls, and a cancelled task still ran them all.
+Sets below 32,768 features per shard were decoded on the loop itself, however many shards there were.
+
+Now a job's tasks share one semaphore for `thread_count + 1` calls, which only the loop releases, and more than 32 shards are always decoded in threads. Beyond 256 shards, shards grow to 2^21 columns, so the target has 512.
+
+A script ran `ShardExchange` against 128 sockets with prepared replies: one changed set of 1.3e8 features and three backup tasks of 2.1e7 each. The load average was 80 to 140, and the process got about one core, so the durations of the tasks say little.
+
+| | Longest heartbeat, s | Core-seconds |
+|---|---|---|
+| Before, 1,024 shards | 2.5-5.1 | 7.0-13.6 |
+| A switch interval of 0.5 ms alone | 3.0-3.6 | 7.4-7.8 |
+| glibc's default number of arenas alone | 2.2-3.4 | 6.8-7.5 |
+| No decoding on the loop alone | 3.3-3.7 | 9.5-14.1 |
+| 256 shards alone | 1.4-1.7 | 6.0-6.6 |
+| The semaphore and no decoding on the loop, one run each: 1,024 shards | 0.46 | 10.2 |
+| **The same with 512 shards** | **0.49** | **6.5** |
+| The same with 256 shards | 0.36 | 6.9 |
+| The same with 1,024 shards and a switch interval of 0.5 ms | 0.65 | 10.6 |
+
+The switch interval was a wrong guess: the threads release the GIL long before it ends. Shards of 2^22 columns gained no more, and a server that replaces another would have half as much work again instead of a quarter.
+The calls in flight have no bound, because a slow server would then delay the calls to the others. Heartbeats still share the event loop and the GIL with everything else.
+
 ## What remains
 
 **The leader's and the servers' time per round grow more than twofold from 100 to 1,000 workers**, unless the shards' work dominates. The requests no longer grow with the shards, but each worker has a fixed cost.
