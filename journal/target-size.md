@@ -85,7 +85,7 @@ The same machines, with 8 four-core readers. It took 271 core-hours. **It answer
 | Step | 50% | 90% | Last | Computing | System | Network | Serial | Waiting | Why the last was last |
 |---|---|---|---|---|---|---|---|---|---|
 | Import, from 25.5 s on | 126 | 136 | 182 | 35% | 20% | 35% | 0% | 6% | A slower machine: 1.3x the core-seconds for 0.6x the bytes |
-| Statistics: workers | 26 | 42 | 64 | 49% | 15% | 13% | 10% | 10% | More work: backup tasks beside its own |
+| Statistics: workers | 26 | 42 | 64 | 49% | 15% | 13% | 10% | 10% | More work: 1.4x the core-seconds |
 | Statistics: servers' step | 2.8 | 3.6 | 4.6 | 53% | 32% | 13% | 1% | 1% | A slower machine. The median one moved 0.28 GB instead of 1.5 |
 | First pass: workers | 34 | 48 | 54 | 41% | 9% | 6% | 7% | 32% | The injected slowdown |
 | Round 5: workers | 32 | 41 | 60 | 47% | 11% | 7% | 14% | 17% | More work: 1.3x the core-seconds |
@@ -101,12 +101,12 @@ The five rounds took 73, 59, 54, 66 and 65 s. What gained: a server's step takes
 after four passes, where run 1 had 27,842. What lost:
 
 1. **Backup tasks fed themselves.** With 1,024 shards, decoding selections holds the GIL for 50% to 73% of the time, and a worker's heartbeat then took up to 5.7 s. The leader treated a gap of about a second as lateness for the whole attempt.
-   The backup tasks that it started, for up to 17 owners in a pass, stalled further workers. One costs at least 6 s for 0.7 s of steps.
+   The backup tasks that it started, for up to 22 owners in an attempt, stalled further workers. One costs at least 6 s for 0.7 s of steps.
 2. **A new leader made it a livelock.** The coordinators were restarted in round 6 with a longer silence threshold. The new leader evicted the stalling workers and moved their blocks, and committed nothing in the remaining two minutes.
 3. **The import took 211 s instead of 169.** One worker needed 20 s to describe its files. The client used half a core, twice as much as before, probably because each of 1,000 running parts polled for a hedge that no other worker could take.
 
 Wrong guess: that the simulator and 24 local workers, where the new backup tasks cost 1.29 times an undisturbed job, predict this size. They have neither 1,024 shards nor a backup task's fixed cost.
-One worker with the full number of shards would have shown the stalls for a hundredth of the price.
+One worker with the full number of shards would probably have shown the stalls without a cluster.
 
 ## Question for run 3
 
