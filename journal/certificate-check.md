@@ -1,12 +1,13 @@
 # Independent check of the one-pass certificate, shard format 5 and selections
 
 A model that had written none of them read the changes from 9c1aceed to 19343046 against the proofs of [docs/algorithm.md](../docs/algorithm.md), and those of `training/attempt.py` up to 946c0f6d.
-Its runs used 19343046 and 7f8ab37c. **It found no false bound, no wrong answer and no lost data.**
+Its runs used 19343046, 7f8ab37c and 84732e5d. **It found one wrong objective, but no false bound and no lost data.**
 
 ## Findings
 
 | Finding | Cause | Result |
 |---|---|---|
+| With a selection and a half-life without a unit, the objective differed from that of separately imported files, by 0.4% and 1% in 2 seeds | Partitions without a selected row counted toward the ages of older ones | Fixed: only partitions with rows count |
 | A shard refused a pass's update: "an update changes a feature that has no column" | A rate whose weight is 2 to 4 dual units has limits of 1, but both truncated limits can be 0. Its rare features then had no sums. Decay gives such weights after about 47 half-lives, and a REPAIR step or large sparse values have a quantum of 1 | Fixed in 7f8ab37c: such weights are not truncated |
 | A program with an open client can crash at its exit, also with 0.3.0 | [Its file](bugs/bug-open-client-crashes-at-exit.md) | A known issue |
 | `train FILE --dataset NAME --label-column EXTRA` exits with 2 and a message about roles | With files, the option names their first label | Left. Import the files first |
@@ -23,6 +24,7 @@ row weights, rates, offsets, sampling rates, dense columns, both kinds of decay,
 |---|---|---|
 | Black box, 3 workers and 2 servers, up to about 40,000 rows | 21 seeds, 210 jobs: 553 versions, 202 audits, 104 evaluations by group. Passes certified 134 jobs | All hold |
 | The same with up to about 300,000 rows and several shards. Workers were paused or slowed in most jobs | 5 seeds, 50 jobs: 130 versions, 49 audits, 23 evaluations | All hold |
+| Three such runs at once on one cluster, with paused workers | 29 seeds, 290 jobs: 770 versions, 285 audits, 152 evaluations | All hold, except the 2 seeds of the first finding, which hold after its fix |
 | A window of 500,000 rows with 9.5e6 weights, whose reader downloads changes | 3 jobs | The bounds hold, and the reader has the bits of a full download |
 | Pinned and promoted versions of selections, after the deletion of their dataset and source model | | Audits match, and a warm start certifies |
 | Statistics of 3.9e6 and 5.3e6 features in buckets, on 3 threads, cold and incremental | 4 jobs | All binary limbs equal NumPy's |
@@ -46,5 +48,5 @@ The versions in [docs/compatibility.md](../docs/compatibility.md) match the cons
 
 ## Not covered
 
-More than 7 workers or 500,000 rows, real clusters with etcd, upgrades from 0.1.0 and 0.2.0, imports on workers, validation datasets and concurrent jobs.
-Nine black-box jobs ended at their limit of 80 rounds without a certificate.
+More than 7 workers or 500,000 rows, real clusters with etcd, upgrades from 0.1.0 and 0.2.0, imports on workers and validation datasets.
+Of the 550 black-box jobs, 14 ended at their limit of 80 rounds without a certificate. They were not run longer.

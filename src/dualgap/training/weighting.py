@@ -30,8 +30,11 @@ def compute_weightings(
                 "imported without --time-column; a half-life without a unit counts partitions"
             )
         start = NO_MIN_INTERVAL if dataset.min_interval is None else dataset.min_interval
-        for age, partition in enumerate(reversed(dataset.partitions)):
+        age = 0
+        for partition in reversed(dataset.partitions):
             ages.setdefault(partition.identity, age)
+            # A selection can leave a partition empty, which an import would not have added.
+            age += partition.summary.row_count > 0
             key = get_rows_key(partition)
             min_intervals[key] = min(start, min_intervals.get(key, start))
     starts = [min_intervals[get_rows_key(partition)] for partition in partitions]

@@ -80,6 +80,14 @@ def test_warm_start_may_change_its_conditions(scenario):
         scenario.train_model(label_column="view", warm_start=True)
 
 
+def test_partition_without_a_selected_row_adds_no_age(scenario):
+    tables = [create_logs(seed, (seed,)) for seed in range(4)]
+    tables[1]["market"] = tables[3]["market"] = "us"
+    scenario.import_tables(tables)
+    scenario.import_selection(tables, "click", "market == 'se'")
+    scenario.require_equal_jobs("click", "market=se", half_life=1.0)
+
+
 def test_partition_without_an_unexpired_selected_row_is_omitted(scenario):
     old, new = create_logs(0, (0, 1)), create_logs(1, (2,))
     old.loc[old.time == old.time.max(), "market"] = "us"
