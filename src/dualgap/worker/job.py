@@ -290,8 +290,9 @@ class WorkerJob:
 
         def start_rows(reserved_seconds: float) -> Clock:
             timer.end_phase("decode")
-            solver.threads.progress = 0.0
-            return control.start_rows(lambda: solver.threads.progress, reserved_seconds)
+            threads = solver.threads  # control outlives the call, so it must not retain solver.
+            threads.progress = 0.0
+            return control.start_rows(lambda: threads.progress, reserved_seconds)
 
         request = control.request
         if self._has_model(request):
