@@ -128,6 +128,25 @@ def test_costly_backup_tasks_raise_the_threshold_of_a_race():
     assert times.plan_backups(1.0, 1.0, free_times).end_time > 24
 
 
+@pytest.mark.parametrize(
+    ("worker_count", "seconds", "row_seconds", "is_overdue"),
+    [
+        (8, (2.0, 8.0), 30.0, True),
+        (8, (10.0,), 0.0, True),
+        (8, (2.0, 8.0), 12.0, False),
+        (8, (1.0,), 0.0, False),  # It has been silent since.
+        (16, (2.0, 8.0), 30.0, False),  # Backup tasks run its passes.
+    ],
+)
+def test_only_a_very_slow_one_of_few_owners_is_overdue(
+    worker_count, seconds, row_seconds, is_overdue
+):
+    times, owner_id = create_times([10.0] * (worker_count - 1), worker_count), str(worker_count - 1)
+    progress = TaskProgress(ATTEMPT_ID, seconds, 0.25 * bool(row_seconds), row_seconds)
+    record_heartbeats(times, owner_id, progress, 10.0)
+    assert times.list_overdue_owners() == [owner_id] * is_overdue
+
+
 def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
     free_times = {str(index): 10.0 + index / 10 for index in range(63)}
     worker_ids, task_count, end_time = create_times([10.0] * 7, 64).plan_backups(

@@ -11,7 +11,7 @@ from dualgap.scheduling.assignment import MAX_BACKUP_WORKER_COUNT
 from dualgap.scheduling.job_slots import OPERATION
 from dualgap.scheduling.progress import StageSeconds, estimate_stages, split_stages
 from dualgap.scheduling.throughput import NOISE_SECONDS
-from dualgap.scheduling.timing import Timing, compute_deadline, count_quorum
+from dualgap.scheduling.timing import MIN_DEADLINE_SECONDS, Timing, compute_deadline, count_quorum
 from dualgap.solver.parameters import StepKind
 from dualgap.training.attempt import Attempt
 
@@ -21,6 +21,8 @@ LATE_FACTOR = 1.5
 # A backup task is late after this multiple of the others' time. A pass closes after this multiple
 # of the time at which its owners are late.
 TIMEOUT_FACTOR = 2.0
+# An owner is overdue if it has started no row, or needs this multiple of the typical time for them.
+OVERDUE_FACTOR = 3.5
 # Backup tasks also load and number their rows, which multiplies the time that the owner needs.
 BACKUP_COST = 3.0
 # Backup tasks load the servers, so they must be expected to save this fraction of the median time.
@@ -209,6 +211,20 @@ class AttemptTimes:
             for key, (*_, (progress, _)) in self._progress.items()
             if typical and 0 < progress.fraction < 1 and key not in self._attempt.reports
         }
+
+    def list_overdue_owners(self) -> list[str]:
+        """Return those without a report whose rows the next passes would probably omit."""
+        typical = self._get_typical_stages()
+        is_small = self._owner_count < MIN_BACKUP_PASS_OWNER_COUNT
+        if not (typical and is_small and self._last_report_time > MIN_DEADLINE_SECONDS):
+            return []
+        return [
+            key
+            for key, (*_, (progress, _)) in self._progress.items()
+            if key not in self._attempt.reports
+            and 2 * sum(progress.seconds) > sum(typical)  # Otherwise it may only have paused.
+            and not 0 < progress.row_seconds < OVERDUE_FACTOR * typical.rows * self._work[key]
+        ]
 
     def compute_free_times(
         self, worker_ids: Iterable[str], forecast: Mapping[str, float], time: float

@@ -287,14 +287,19 @@ def test_slow_worker_has_its_small_share_in_the_next_job(experiment, has_new_lea
     assert not experiment.evicted_ids
 
 
-@pytest.mark.parametrize("slowdown", [2, 8])
-def test_slow_statistics_move_no_block(experiment, slowdown):
+@pytest.mark.parametrize(("slowdown", "keeps_share"), [(2, True), (8, False)])
+def test_statistics_that_would_overrun_a_deadline_move_blocks_before_the_first_pass(
+    experiment, slowdown, keeps_share
+):
     async def run_job():
         for machine in experiment.cluster.list_machines("worker"):
             machine.loop.slowdown_factor = 20  # Three rounds then exceed the minimum deadline.
         experiment.slow_down_worker(lambda _: True, 20 * slowdown)
         await experiment.run_job("first", gap=0.05)
-        assert experiment.list_counts()[:2] == [EQUAL_COUNT, EQUAL_COUNT]
+        statistics, first_pass = experiment.list_counts()[:2]
+        assert statistics == EQUAL_COUNT
+        assert first_pass == EQUAL_COUNT if keeps_share else 0 < first_pass < EQUAL_COUNT / 2
+        assert experiment.block_counts[2].total() == BLOCK_COUNT
 
     experiment.simulation.run_scenario(run_job)
 
