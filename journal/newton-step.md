@@ -49,6 +49,20 @@ Figures are single runs in one process, on a loaded machine. Fractions interpola
 | The first search, with a step size that was too large | Mostly a random walk over 236 pairs of runs. It still found the whole step. That for hinge loss, with 47 pairs, took one job from 48 to 83, and its `bias` and `movement_weight` were reverted |
 | `first_gain` 0.7 in a warm start | 4% to 6% less gap after one pass, but up to 3 more rounds with an unscaled counter |
 
+## The term against hinge noise, with large values
+
+6bfffeb4 raises `rho_scale` while `F` exceeds `R`. With it, the job of `test_random_table_with_sentinels_certifies` was uncertified after 3,000 rounds; without it, it takes 693.
+In rounds 80 and 120, `F` was 6e-3 and `R` at most 1.2e-8, so the term was at its limit although the weights were not noisy. Such an `F` probably comes from a few misclassified rows with sentinels.
+The term is now omitted if `Problem.has_large_values`. That excludes frappe, for which it was added.
+
+| Variants of that job that certify in 3,000 rounds | With the term | Without it |
+|---|---|---|
+| 11 random row orders | 5 | 7 |
+| 10 values of `l2`, 0.1% apart | 4 | 9 |
+
+The row orders alone do not prove a difference, and three of them certify only with the term. **Open:** the job still depends on its row order.
+The sample of `benchmarks.hard_inputs` was not measured again.
+
 ## Targets that resisted
 
 [convergence.md](../docs/convergence.md) has the figures.

@@ -165,8 +165,10 @@ def compute_scale_change(
     change = tuning.bias + tuning.movement_weight * bounded
     change += tuning.curvature_weight * math.log(signals.row_curvature)
     row, feature, _ = signals.residuals
-    excess_ratio = row / max(row / _MAX_NOISE_RATIO, _MIN_NOISE_RATIO * feature)
-    change += tuning.noise_weight * math.log(max(1.0, excess_ratio))
+    # With large values, a few misclassified rows dominate F. A larger rho delays their correction.
+    if not problem.has_large_values:
+        excess_ratio = row / max(row / _MAX_NOISE_RATIO, _MIN_NOISE_RATIO * feature)
+        change += tuning.noise_weight * math.log(max(1.0, excess_ratio))
     change = min(_MAX_INCREASE, max(-_MAX_DECREASE, change))
     change *= max(_MIN_GAIN, safeguard.acceleration)
     # Held slack stops the weights, which is no reason for a larger rho.
