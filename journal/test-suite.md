@@ -77,5 +77,7 @@ Each change had passed the tests of its own package. Together they failed 19 of 
 | A mutation was never caught | Its wrapper lacked a new argument, so all 500 seeds failed with a `TypeError` instead of a false gap |
 | An election reported an error | The test lost its messages, and half of those reset their call. It now delays them |
 | An empty SQLite server was admitted | The test had stopped the new cluster before that server became a witness |
+| A discarded solver stayed in memory | A task's progress callback referred to it |
+| The lasso on prices, and logistic L1 with overlapping sentinels, did not certify | `surplus_decrease = 0.67` took the lasso's `rho_scale` to 1e-8 before any repair, and it diverged. Of 9 seeds, 8 certified at 9c1aceed (97 to 233 rounds), and 4 with 0.67. With 0.2 all do (22 to 41), which jobs with large values now use. A higher `bias` or `movement_weight` gave 7 and 6 |
 
 Wrong guess: that small rounds had become slower. 150 rounds on 7 workers took 6.1 and 6.7 s before, and 6.0 and 6.9 s after.

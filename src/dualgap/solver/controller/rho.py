@@ -43,6 +43,8 @@ _OVERSHOOT_FRACTION, _OVERSHOOT_LOSS_FRACTION, _MAX_OVERSHOOT_ACCELERATION = 0.2
 # log(rho_scale) also falls while F is below its part of the target gap. That decrease is halved at
 # this row_curvature.
 _SURPLUS_CURVATURE = 40.0
+# Tuning.surplus_decrease with large values, where a faster one makes jobs diverge before a REPAIR.
+_LARGE_VALUE_DECREASE = 0.2
 # After this many steps it falls by at least this much, while F is below this fraction of the target
 # gap and R is above it. Heavy-tailed columns would otherwise sustain a high row_curvature.
 _LATE_STEP_COUNT, _MIN_LATE_DECREASE, _LATE_RESIDUAL_FRACTION = 200, 0.05, 0.3
@@ -176,7 +178,8 @@ def compute_scale_change(
     # R then remains from a drift between collinear features, whose speed is inverse to rho.
     surplus = tuning.residual_fraction * min(problem.target_gap, feature) / row
     damping = 1 + (signals.row_curvature / _SURPLUS_CURVATURE) ** 2
-    change -= tuning.surplus_decrease * min(1.0, math.log(max(1.0, surplus))) / damping
+    decrease = _LARGE_VALUE_DECREASE if problem.has_large_values else tuning.surplus_decrease
+    change -= decrease * min(1.0, math.log(max(1.0, surplus))) / damping
     change = gain * signals.processed_fraction * (change + _EXCESS_GAIN * excess)
     is_late = safeguard.step_count > _LATE_STEP_COUNT and tuning.is_smooth
     if is_late and row < _LATE_RESIDUAL_FRACTION * problem.target_gap < feature:
