@@ -110,4 +110,4 @@ One worker with the full number of shards would probably have shown the stalls w
 
 ## Question for run 3
 
-Do the fixes for the stalls and the cascade hold, and how long is a refresh? Both need each worker's full load and real links, but not 64 workers. So it has a quarter of the rows, 16 workers and 64 servers.
+Do the fixes for the stalls and the cascade hold, and how long is a refresh? Both need each worker's full load and real links, but not 64 workers. So it has a quarter of the rows, 16 workers and 48 servers.
