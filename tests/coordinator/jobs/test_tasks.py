@@ -203,8 +203,8 @@ def test_pass_closes_near_the_median_worker_without_a_stalled_one(monkeypatch):
 
 
 def require_evaluation_without_straggler(monkeypatch, factor, seed=0):
-    """Slow down worker-0 in a job's last evaluation, which must end in one attempt, and at most
-    1.3 rounds later than without it. It may report only if it wins a race with backup tasks."""
+    """Slow down worker-0 in a job's last evaluation, which must start backup tasks, and end without
+    its complete report, in one attempt, and at most 1.3 rounds later than without it."""
     experiment = Experiment(monkeypatch, seed, constants=WITHOUT_PROBES)
     names = []
     experiment.cluster.bus.send_observers.append(lambda source, target, name: names.append(name))
@@ -224,6 +224,8 @@ def require_evaluation_without_straggler(monkeypatch, factor, seed=0):
         assert requests[-1].phase == "evaluation"
         assert len(last_ids) == 1
         assert "RunTask" in names[len(names) - names[::-1].index("RunAttempt") :]
+        request, reply = experiment.list_attempts("worker-0")[-1]
+        assert request.attempt_id not in last_ids or reply.completed_fraction < 1
 
     experiment.simulation.run_scenario(run_jobs)
 
@@ -240,7 +242,14 @@ def test_certificate_does_not_wait_for_a_straggler(monkeypatch, seed):
     require_evaluation_without_straggler(monkeypatch, 60, seed)
 
 
-@pytest.mark.parametrize("seed", range(50))
+WINS_RACE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the straggler reports before its backup tasks"
+)
+
+
+@pytest.mark.parametrize(
+    "seed", [pytest.param(seed, marks=[WINS_RACE] * (seed in (15, 17))) for seed in range(50)]
+)
 def test_certificate_never_waits_for_a_moderate_straggler(monkeypatch, seed):
     require_evaluation_without_straggler(monkeypatch, 25, seed)
 
