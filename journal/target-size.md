@@ -111,3 +111,47 @@ One worker with the full number of shards would probably have shown the stalls w
 ## Question for run 3
 
 Do the fixes for the stalls and the cascade hold, and how long is a refresh? Both need each worker's full load and real links, but not 64 workers. So it has a quarter of the rows, 16 workers and 48 servers.
+
+## Run 3: a quarter of the rows, at 01fade1e
+
+2.1e9 rows and 2^30 features on 16 workers with their full load, one of them slow, 48 servers and two four-core readers. One run. The fixes are in [backup-passes.md](backup-passes.md) and [feature-sets.md](feature-sets.md).
+A server has about twice the target's columns, and a quarter of its callers, so this shows that the cascade has ended at 16 workers, but not at 64.
+
+**The cold start took 268 s, 1.9 times its limit of 139 s**: import 106 s, 6 rounds in 155 s, readers 7 s. That limit counts 7 rounds. No worker was absent or evicted, and no heartbeat took a second.
+**The first refresh took 68 s, 5.8 times its limit of 11.7 s**, and one pass certified it with a gap of 4.0e-5. It used 15.6% of the cold start's core-seconds.
+
+| Step | 50% | 90% | Last | Computing | System | Network | Serial | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|
+| Import, from 3.8 s on | 77 | 92 | 101 | 42% | 16% | 30% | 0% | 7% | Not found: its core-seconds and bytes were the median's |
+| Statistics: workers | 19 | 29 | 31 | 57% | 11% | 4% | 10% | 13% | More work: a backup task |
+| Round 4: workers | 11 | 16 | 17 | 51% | 6% | 14% | 12% | 12% | The injected slowdown |
+| Round 4: servers' step | 1.9 | 2.3 | 2.6 | 61% | 29% | 8% | 1% | 2% | A slower machine |
+| Refresh: import, on 2 workers, from 1.4 s on | 4.6 | 5.0 | 5.0 | 63% | 17% | 12% | 0% | 8% | No tail |
+| Refresh: statistics, from 8.7 s on | 2.2 | 5.4 | 13 | 26% | 7% | 18% | 41% | 2% | The injected slowdown. Backup tasks closed the attempt at 11 s |
+| Refresh: servers' step, from 20 s on | 3.1 | 3.8 | 5.6 | 62% | 27% | 8% | 1% | 2% | Its machine's other load |
+| Refresh: pass, from 26 s on | 17 | 21 | 32 | 54% | 6% | 6% | 10% | 18% | The injected slowdown. Its backup tasks ended no earlier |
+| Refresh: servers' step, from 58 s on | 1.7 | 2.3 | 3.7 | 43% | 26% | 15% | 1% | 14% | A slower machine |
+| Refresh: readers, from 63 s on | 3.7 | 5.3 | 5.3 | 44% | 7% | 21% | 8% | 19% | |
+
+| Request | Median, ms | Slowest 1%, ms |
+|---|---|---|
+| A version read in the cold start; in the refresh | 24; 27 | 70; 108 |
+| A worker pulls a shard's base in the refresh | 62 | 772 |
+| A worker pushes a shard's update in the refresh | 38 | 863 |
+
+**The second refresh did not converge in 9 rounds and 309 s.** Its first pass left a column term of about 2e-4, a narrow miss. The controller then raised `hessian_fraction` to 0.04 for one pass,
+and the largest column sum rose from 1,750 to 39,400. It did so again three passes later, from 3,720 to 141,000. The gaps were true, but went 2.8e-4, 2.2e-4, 6.9e-4, 1.2e-3, 2.7e-4, 9.2e-3 and 2.8e-3.
+The first pass already limits that fraction by `sqrt(l2 / H)` for this reason ([one-pass-certificate.md](one-pass-certificate.md)). That the later ones need the same limit is a guess from this coincidence.
+
+## What stands in the way
+
+| Of a refresh | Seconds | Measurement |
+|---|---|---|
+| Later passes of a warm job oscillate | Over 250, after a miss | The second refresh above |
+| The tails of the statistics and of the pass | 9 + 15 | From the median to the close. A backup task of the pass loads for 3.9 s and decodes for 1.8 s, to take steps for 0.75 s |
+| The median worker's pass, with its pull and push | 17 | 10 s of steps beside backup tasks, against 6 s on the cold job's ranked copies. It seems bound by [page walks](page-walks.md) |
+| Two steps of the servers | 10 | 62% computing in the first |
+| Import and planning | 8.7 | Each file is on one worker, whose cores parse it and whose link sends it |
+| Readers | 5.7 | 9 core-seconds each |
+
+Without any tail this refresh would take about 44 s, so 30 s needs a faster pass and overlapping phases too.
