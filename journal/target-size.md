@@ -139,15 +139,25 @@ A server has about twice the target's columns, and a quarter of its callers, so 
 | A worker pulls a shard's base in the refresh | 62 | 772 |
 | A worker pushes a shard's update in the refresh | 38 | 863 |
 
-**The second refresh did not converge in 9 rounds and 309 s.** Its first pass left a column term of about 2e-4, a narrow miss. The controller then raised `hessian_fraction` to 0.04 for one pass,
-and the largest column sum rose from 1,750 to 39,400. It did so again three passes later, from 3,720 to 141,000. The gaps were true, but went 2.8e-4, 2.2e-4, 6.9e-4, 1.2e-3, 2.7e-4, 9.2e-3 and 2.8e-3.
-The first pass already limits that fraction by `sqrt(l2 / H)` for this reason ([one-pass-certificate.md](one-pass-certificate.md)). That the later ones need the same limit is a guess from this coincidence.
+**The second refresh did not converge in 9 rounds and 309 s.** Its first pass left a column term of about 2e-4, a narrow miss. Every pass had all rows, and each had backup tasks for one to three owners.
+A row has the parameters of the pass after that round, the largest column sum, and the `F` that the round's pass measured for the previous model.
+
+| Round | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|
+| `rho_scale` | 2.9 | 2.9 | 2.1 | 1.4 | 2.5 | 1.8 | 1.6 | 2.7 | 2.2 |
+| `hessian_fraction` | 0.0011 | 0.041 | 0 | 0 | 0.046 | 0.0004 | 0 | 0.027 | 0.0001 |
+| Largest sum | 52,500 | 1,750 | 39,400 | 2,830 | 3,720 | 141,000 | 9,040 | 11,200 | 206,000 |
+| `F` | | 4.9e-5 | 9.8e-5 | 4.2e-5 | 5.0e-4 | 1.0e-3 | 1.3e-4 | 9.0e-3 | 2.6e-3 |
+
+The oscillation grows, with the period of the controller's cycle. Each peak of the fraction multiplies the column sums by 18 to 38, and the models of rounds 4 and 7, from passes with a fraction near 0, are far worse than their predecessors.
+The cold job had such passes too, and converged, at a `rho_scale` of 3.8 to 8. **The cause is not isolated.** The candidates are that low scale, the first peak, which no rule limits after a narrow miss,
+the [Newton step](newton-step.md), which large jobs take from their second pass, and the backup tasks' missing momentum. The job was cancelled.
 
 ## What stands in the way
 
 | Of a refresh | Seconds | Measurement |
 |---|---|---|
-| Later passes of a warm job oscillate | Over 250, after a miss | The second refresh above |
+| Later passes of a warm job diverge | Over 250, after a miss | The second refresh above |
 | The tails of the statistics and of the pass | 9 + 15 | From the median to the close. A backup task of the pass loads for 3.9 s and decodes for 1.8 s, to take steps for 0.75 s |
 | The median worker's pass, with its pull and push | 17 | 10 s of steps beside backup tasks, against 6 s on the cold job's ranked copies. It seems bound by [page walks](page-walks.md) |
 | Two steps of the servers | 10 | 62% computing in the first |
