@@ -151,7 +151,8 @@ A row has the parameters of the pass after that round, the largest column sum, a
 
 The oscillation grows, with the period of the controller's cycle. Each peak of the fraction multiplies the column sums by 18 to 38, and the models of rounds 4 and 7, from passes with a fraction near 0, are far worse than their predecessors.
 The cold job had such passes too, and converged, at a `rho_scale` of 3.8 to 8. **The cause is not isolated.** The candidates are that low scale, the first peak, which no rule limits after a narrow miss,
-the [Newton step](newton-step.md), which large jobs take from their second pass, and the backup tasks' missing momentum. The job was cancelled.
+the [Newton step](newton-step.md), which large jobs take from their second pass, and the backup tasks' missing momentum. The job was cancelled after 11 rounds, with a gap of 5.9e-3.
+Which of them causes it is the next question for these machines, since no local job has shown it.
 
 ## What stands in the way
 
