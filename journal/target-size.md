@@ -152,7 +152,8 @@ A row has the parameters of the pass after that round, the largest column sum, a
 The oscillation grows, with the period of the controller's cycle. Each peak of the fraction multiplies the column sums by 18 to 38, and the models of rounds 4 and 7, from passes with a fraction near 0, are far worse than their predecessors.
 The cold job had such passes too, and converged, at a `rho_scale` of 3.8 to 8. **The cause is not isolated.** The candidates are that low scale, the first peak, which no rule limits after a narrow miss,
 the [Newton step](newton-step.md), which large jobs take from their second pass, and the backup tasks' missing momentum. The job was cancelled after 11 rounds, with a gap of 5.9e-3.
-Which of them causes it is the next question for these machines, since no local job has shown it.
+No local job has shown it. The bad models' `F` is about proportional to the square of the column sums that the preceding peak left, so a warm job with 2^27 entries or more now limits its peaks
+like its first fraction. Whether that ends the oscillation is the last question for these machines.
 
 ## What stands in the way
 

@@ -11,8 +11,9 @@ from dualgap.model.objective import LOSSES, Objective
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.sparse_rows import concatenate_rows
 from dualgap.solver.method import frequent_columns
-from dualgap.solver.newton import hessian, lasso, shift
+from dualgap.solver.newton import hessian, lasso
 from dualgap.solver.newton.shift import NewtonSolver
+from dualgap.solver.problem import Problem
 from tests.solver.random_jobs import Job, create_data
 
 LASSO = next(case for case in CASES if case.name.startswith("lasso"))
@@ -122,7 +123,7 @@ def test_only_a_leader_without_a_hessian_requests_rows():
 
 @pytest.mark.parametrize(("is_large", "expected_pass"), [(False, 5), (True, 2)])
 def test_logistic_l2_job_delays_its_sample(monkeypatch, is_large, expected_pass):
-    monkeypatch.setattr(shift, "_MIN_LARGE_NONZERO_COUNT", 0 if is_large else 2**60)
+    monkeypatch.setattr(Problem, "is_large", is_large)
     job = Job(create_data("logistic"), "logistic", gap=1e-12)
     fractions = [record.parameters.sample_fraction for record in job.run_rounds(6)]
     assert np.flatnonzero(fractions).tolist() == [expected_pass]
@@ -134,3 +135,14 @@ def test_lasso_needs_the_newton_step_for_its_rounds(monkeypatch):
     assert count_rounds(create_case_job(LASSO, partitions, 20, shard_count=3), 35) <= 35
     monkeypatch.setattr(NewtonSolver, "is_active", lambda *_: False)
     assert count_rounds(create_case_job(LASSO, partitions, 20, shard_count=3), 45) > 45
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_large_warm_start_has_no_peak_of_the_hessian_fraction(monkeypatch, is_large):
+    data = create_data("logistic")
+    previous = Job(data, "logistic", l2=0.001)
+    list(previous.run_rounds(2))
+    monkeypatch.setattr(Problem, "is_large", is_large)
+    job = Job(data, "logistic", l2=0.001, previous=previous)
+    _, first, *later = (item.parameters.proximal.hessian_fraction for item in job.run_rounds(8))
+    assert (max(later) <= first) == is_large

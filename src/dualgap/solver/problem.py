@@ -140,6 +140,11 @@ class Problem(msgspec.Struct, frozen=True):
         return self.objective.fit_intercept + len(self.dense_features)
 
     @property
+    def is_large(self) -> bool:
+        """Such a job takes the Newton step from its second pass on."""
+        return self.nonzero_count >= 2**27
+
+    @property
     def has_large_values(self) -> bool:
         scale = min((scales[0] for scales in self.scales.dense), default=1.0)
         return scale * HEADROOM * MIN_LARGE_VALUE < 1 or self.has_large_sparse_values

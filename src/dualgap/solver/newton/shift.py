@@ -35,8 +35,6 @@ from dualgap.solver.problem import Problem
 
 # The logarithm of the damping rises by this minus the cosine of two consecutive steps.
 _MIN_COSINE = 0.1
-# Beside passes over this many entries the sample is cheap, so only the first pass omits the step.
-_MIN_LARGE_NONZERO_COUNT = 2**27
 # The feedback estimates the changes of absent workers for each column alone. Its errors grow with
 # rho, and would be amplified along collinear columns without this ridge.
 _ABSENCE_RIDGE = 0.005
@@ -70,7 +68,7 @@ class NewtonSolver:
         self._hessian: Hessian | None = None
         self._last_direction: Floats | None = None
         self._damping_factor, self._delay = 1.0, self._tuning.newton_delay
-        if problem.nonzero_count >= _MIN_LARGE_NONZERO_COUNT:
+        if problem.is_large:  # Beside its passes the sample is cheap.
             self._delay = min(1, self._delay)
 
     def is_active(self, safeguard: Safeguard) -> bool:
