@@ -153,7 +153,12 @@ The oscillation grows, with the period of the controller's cycle. Each peak of t
 The cold job had such passes too, and converged, at a `rho_scale` of 3.8 to 8. **The cause is not isolated.** The candidates are that low scale, the first peak, which no rule limits after a narrow miss,
 the [Newton step](newton-step.md), which large jobs take from their second pass, and the backup tasks' missing momentum. The job was cancelled after 11 rounds, with a gap of 5.9e-3.
 No local job has shown it. The bad models' `F` is about proportional to the square of the column sums that the preceding peak left, so a warm job with 2^27 entries or more now limits its peaks
-like its first fraction. Whether that ends the oscillation is the last question for these machines.
+like its first fraction (098d0f29).
+
+**That limit removes the large swings, but is not enough.** The same refresh ran again with it, for a gap of 2e-5 and beside an audit. After three passes the largest sums had been 2,030, 4,100 and 2,160,
+and the last two gaps 3.3e-4 and 3.2e-4. So the first pass's miss is reproducible, and something else keeps the frequent columns' sums at ten times those of the cold job.
+
+The audit of the first refresh, on the workers, had not ended after 8 minutes, of which it shared five with that job. Both were then stopped. This run took 101 core-hours.
 
 ## What stands in the way
 
