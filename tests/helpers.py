@@ -3,8 +3,10 @@
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import TypeVar
 
+EXAMPLES = Path(__file__).parents[1] / "examples"
 Result = TypeVar("Result")
 DUALGAP_COMMAND = (sys.executable, "-m", "dualgap")
 

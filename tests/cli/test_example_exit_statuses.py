@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from tests.cli.test_examples import EXAMPLES
+from tests.helpers import EXAMPLES
 
 
 @pytest.mark.parametrize("failed_command", ["train", "evaluate"])

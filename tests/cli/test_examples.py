@@ -15,11 +15,9 @@ from sklearn.metrics import log_loss
 
 from dualgap import ModelReader, load_model, predict_table
 from dualgap.errors import NotCertifiedError
-from tests.cli.test_remote_input import bucket  # noqa: F401
 from tests.client.problems import create_problem
-from tests.helpers import wait_until
-
-EXAMPLES = Path(__file__).parents[2] / "examples"
+from tests.files.object_stores import bucket as bucket
+from tests.helpers import EXAMPLES, wait_until
 
 
 @pytest.fixture
@@ -45,7 +43,7 @@ def remove_last_row(path):
 
 
 def test_pipeline_releases_its_best_candidate_once(
-    bucket,  # noqa: F811
+    bucket,
     environment,
     run_program,
     shared_cluster,

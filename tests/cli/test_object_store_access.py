@@ -1,13 +1,9 @@
 """Credentials, authorities and outages of an S3 endpoint on loopback that has no objects."""
 
-import contextlib
-import re
 import socket
 import ssl
 import subprocess
 import sys
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -16,7 +12,7 @@ from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.formats.readers import list_partition_files
 from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.transport.tls import AUTHORITY_FILE, load_tls
-from tests.cli.test_remote_input import Bucket
+from tests.files.object_stores import Bucket, run_endpoint
 from tests.transport.echo_service import run_on_uvloop
 
 RENEWING_PROGRAM = """
@@ -28,32 +24,6 @@ for os.environ["AWS_ACCESS_KEY_ID"] in "first", "second":
     with Client(sys.argv[1]) as client, contextlib.suppress(InvalidInputError):
         client.import_files("absent", sys.argv[2])
 """
-
-
-class StatusHandler(BaseHTTPRequestHandler):
-    def send_status(self):
-        self.server.access_keys += re.findall(r"Credential=(\w+)/", str(self.headers))
-        self.send_response_only(self.server.status)
-        self.send_header("Content-Length", "0")
-        self.end_headers()
-
-    do_GET = do_HEAD = send_status
-
-
-@contextlib.contextmanager
-def run_endpoint(directory, status, tls=None):
-    """Yield a bucket whose requests all get status, and the list of their access keys."""
-    with ThreadingHTTPServer(("127.0.0.1", 0), StatusHandler) as server:
-        server.status, server.access_keys = status, []
-        bucket = Bucket(f"127.0.0.1:{server.server_port}", directory)
-        if tls:
-            server.socket = tls.wrap_socket(server.socket, server_side=True)
-            bucket.query = bucket.query.replace("scheme=http", "scheme=https")
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield bucket, server.access_keys
-        finally:
-            server.shutdown()
 
 
 def test_each_import_uses_the_current_credentials(tmp_path, shared_cluster):

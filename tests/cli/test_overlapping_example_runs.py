@@ -9,8 +9,7 @@ from contextlib import ExitStack, suppress
 import psutil
 import pytest
 
-from tests.cli.test_examples import EXAMPLES
-from tests.helpers import wait_until
+from tests.helpers import EXAMPLES, wait_until
 
 COMMANDS = ["pipeline.sh {} window holdout backup.npz", "retrain.sh . 1h"]
 

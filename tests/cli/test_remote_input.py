@@ -5,95 +5,15 @@ so that they contact no other address.
 """
 
 import json
-import os
 import subprocess
 import sys
 
-import boto3
-import pandas as pd
 import pytest
-from moto.server import ThreadedMotoServer
 
-from dualgap.cli.main import main
 from dualgap.errors import InvalidInputError
 from dualgap.files.locations import format_location, parse_location
-from tests.helpers import DUALGAP_COMMAND
+from tests.files.object_stores import bucket as bucket
 from tests.ingest.support import format_rows
-
-CREDENTIAL, REGION = "dummy", "us-east-1"
-
-
-class Bucket:
-    def __init__(self, address, directory):
-        self.query = f"?endpoint_override={address}&scheme=http&region={REGION}"
-        self.directory = directory
-        self.environment = {
-            name: value
-            for name, value in os.environ.items()
-            if not name.startswith("AWS_") and not name.lower().endswith("_proxy")
-        } | {
-            "AWS_ACCESS_KEY_ID": CREDENTIAL,
-            "AWS_SECRET_ACCESS_KEY": CREDENTIAL,
-            "AWS_DEFAULT_REGION": REGION,
-            "AWS_ENDPOINT_URL": f"http://{address}",
-            "AWS_EC2_METADATA_DISABLED": "true",
-            "AWS_CONFIG_FILE": os.devnull,
-            "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
-        }
-
-    def put_objects(self, objects):
-        for key, content in objects.items():
-            self.client.put_object(Bucket="logs", Key=f"ads/{key}", Body=content)
-
-    def run_command(self, command_line, exit_status=0):
-        """An argument that starts with s3:// gets the endpoint."""
-        arguments = [word + self.query * word.startswith("s3://") for word in command_line.split()]
-        result = subprocess.run(
-            [*DUALGAP_COMMAND, *arguments],
-            cwd=self.directory,
-            env=self.environment,
-            capture_output=True,
-            text=True,
-        )
-        assert result.returncode == exit_status, result.stderr
-        return result.stderr if exit_status else result.stdout
-
-
-def write_input(directory):
-    frame = pd.DataFrame({"label": [0, 1] * 30, "price": 0.5, "site": ["a/b", "c d", "e"] * 20})
-    # Fixed names, because moto keeps its objects if this process sets the fixture up again.
-    frame.to_parquet(directory / "table", partition_cols=["site"], basename_template="{i}.parquet")
-    (directory / "table/_SUCCESS").touch()
-    frame.to_csv(directory / "table/rest.csv.gz", index=False)
-    for file_format in ("npz", "libsvm", "parquet"):
-        options = ["--rows=200", "--features=300", "--partitions=2", f"--format={file_format}"]
-        assert main(["generate", str(directory / file_format), *options]) == 0
-    (directory / "delta/_delta_log").mkdir(parents=True)
-    for name in ("_delta_log/0.json", "part"):
-        (directory / "delta" / name).write_text("{}")
-
-
-@pytest.fixture(scope="module")
-def bucket(tmp_path_factory):
-    """The prefix s3://logs/ads holds a copy of the local directory ads."""
-    directory = tmp_path_factory.mktemp("bucket")
-    (directory / "ads").mkdir()
-    write_input(directory / "ads")
-    server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
-    server.start()
-    bucket = Bucket("{}:{}".format(*server.get_host_and_port()), directory)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(os, "environ", bucket.environment)
-        client = boto3.Session(CREDENTIAL, CREDENTIAL, region_name=REGION).client(
-            "s3", endpoint_url=bucket.environment["AWS_ENDPOINT_URL"]
-        )
-        client.create_bucket(Bucket="logs")
-        bucket.client = client
-        for path in filter(os.path.isfile, directory.rglob("*")):
-            key = str(path.relative_to(directory))
-            client.put_object(Bucket="logs", Key=key, Body=path.read_bytes())
-    yield bucket
-    server.stop()
 
 
 @pytest.fixture(scope="module")

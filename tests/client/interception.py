@@ -8,6 +8,7 @@ import pytest
 from dualgap.client.session.connection import Connection
 from dualgap.errors import DiskFullError
 from dualgap.protocol import api
+from dualgap.protocol.api import GetVersion
 
 
 @contextlib.contextmanager
@@ -46,3 +47,14 @@ def fail_request(request_type, is_applied):
         raise DiskFullError("an error with exit status 4 that the client does not retry")
 
     return intercept_request(request_type, raise_error)
+
+
+def substitute_version(monkeypatch, version):
+    send_read = Connection.send_read
+
+    async def send_or_substitute(connection, request, *arguments):
+        if isinstance(request, GetVersion):
+            return version
+        return await send_read(connection, request, *arguments)
+
+    monkeypatch.setattr(Connection, "send_read", send_or_substitute)

@@ -1,7 +1,11 @@
 """Small problems, and their objectives computed without the product's code."""
 
 import numpy as np
+import scipy.optimize
 import scipy.sparse
+from scipy.special import expit
+
+from dualgap import create_job_options
 
 
 def create_problem(row_count=600, feature_count=20, seed=0, is_regression=False):
@@ -42,3 +46,25 @@ def compute_objective(matrix, labels, weights, intercept, loss, l1, l2, row_weig
     }[loss]
     penalty = l1 * np.abs(weights).sum() + l2 / 2 * weights @ weights
     return float(np.average(losses, weights=row_weights) + penalty)
+
+
+def run_job(client, name, rows, **options):
+    client.import_matrix(name, *rows)
+    client.submit_job(create_job_options(name, name, name, **options))
+    return client.wait_for_job(name)
+
+
+def assert_logistic_certificate(model, matrix, fractions, row_weights, offsets):
+    row_weights, l2 = row_weights / row_weights.sum(), model.metadata.objective.l2
+
+    def compute_objective(parameters):
+        weights, margins = parameters[:-1], matrix @ parameters[:-1] + parameters[-1] + offsets
+        loss = row_weights @ (np.logaddexp(0, margins) - fractions * margins)
+        slopes = row_weights * (expit(margins) - fractions)
+        gradient = np.append(matrix.T @ slopes + l2 * weights, slopes.sum())
+        return loss + l2 / 2 * weights @ weights, gradient
+
+    parameters, bounds = np.append(model.weights, model.intercept), model.metadata.certificate
+    optimum = scipy.optimize.minimize(compute_objective, parameters, jac=True, tol=1e-12).fun
+    assert bounds.dual <= optimum <= compute_objective(parameters)[0] <= bounds.primal
+    assert bounds.primal <= bounds.dual + 1e-4

@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 from tests.client.problems import create_problem
-from tests.client.session.test_forked_processes import run_program
+from tests.client.session.programs import run_program
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 DAEMON_PROGRAM = """

@@ -7,9 +7,8 @@ from sklearn.exceptions import ConvergenceWarning
 
 from dualgap import Client, ElasticNet, LocalCluster, create_job_options
 from dualgap.solver.certificate.bounds import Bounds
-from tests.client.problems import compute_objective
-from tests.client.test_uncertified_versions import run_job
-from tests.training.test_evaluation import create_evaluation
+from tests.client.problems import compute_objective, run_job
+from tests.training.support import create_evaluation
 
 
 @pytest.fixture(scope="module")

@@ -4,14 +4,13 @@ import itertools
 
 import numpy as np
 import pytest
-import scipy.optimize
 from msgspec.structs import replace
 from scipy.special import expit
 
 from benchmarks.matrices import convert_to_csr
 from dualgap.client.models import audits
 from dualgap.synthetic.generator import GeneratorSettings, generate_partition
-from tests.client.problems import create_problem
+from tests.client.problems import assert_logistic_certificate, create_problem
 
 L2 = 1e-3
 
@@ -26,22 +25,6 @@ def import_partition(shared_client, unique_name, tmp_path):
         shared_client.import_files(dataset, path, negative_sampling_rate=rate)
 
     return import_partition
-
-
-def assert_logistic_certificate(model, matrix, fractions, row_weights, offsets):
-    row_weights, l2 = row_weights / row_weights.sum(), model.metadata.objective.l2
-
-    def compute_objective(parameters):
-        weights, margins = parameters[:-1], matrix @ parameters[:-1] + parameters[-1] + offsets
-        loss = row_weights @ (np.logaddexp(0, margins) - fractions * margins)
-        slopes = row_weights * (expit(margins) - fractions)
-        gradient = np.append(matrix.T @ slopes + l2 * weights, slopes.sum())
-        return loss + l2 / 2 * weights @ weights, gradient
-
-    parameters, bounds = np.append(model.weights, model.intercept), model.metadata.certificate
-    optimum = scipy.optimize.minimize(compute_objective, parameters, jac=True, tol=1e-12).fun
-    assert bounds.dual <= optimum <= compute_objective(parameters)[0] <= bounds.primal
-    assert bounds.primal <= bounds.dual + 1e-4
 
 
 @pytest.mark.parametrize("classes", [(0.1, 0.9), (0.0, 0.5), (0.0, 1.0)])

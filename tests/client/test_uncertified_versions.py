@@ -5,8 +5,8 @@ import pytest
 from scipy import sparse
 from sklearn.exceptions import ConvergenceWarning
 
-from dualgap import Lasso, create_job_options
-from tests.client.problems import compute_objective, create_problem
+from dualgap import Lasso
+from tests.client.problems import compute_objective, create_problem, run_job
 
 
 def create_table_with_sentinels(row_count=4000, group_count=200):
@@ -20,12 +20,6 @@ def create_table_with_sentinels(row_count=4000, group_count=200):
     values[is_missing ^ (generator.random(row_count) < 0.05), 1] = -9.2e18
     offsets = np.arange(0, features.size + 1, 3)
     return sparse.csr_array((values.ravel(), features.ravel(), offsets)), labels * 1.0
-
-
-def run_job(client, name, rows, **options):
-    client.import_matrix(name, *rows)
-    client.submit_job(create_job_options(name, name, name, **options))
-    return client.wait_for_job(name)
 
 
 def test_diverged_rounds_publish_no_version(shared_client, unique_name):

@@ -13,7 +13,7 @@ from dualgap.cluster.ports import PortReservations
 from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.errors import UnavailableError
 from tests.client.problems import create_problem
-from tests.compatibility.test_fixtures import FIXTURE_DIRECTORIES
+from tests.compatibility.stored_clusters import FIXTURE_DIRECTORIES
 from tests.coordinator.web.helpers import send_request
 from tests.helpers import DUALGAP_COMMAND, wait_until
 

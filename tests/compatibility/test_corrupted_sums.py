@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.compatibility.test_fixtures import ACTIVE_MODELS, assert_certificate, open_copy
+from tests.compatibility.stored_clusters import ACTIVE_MODELS, assert_certificate, open_copy
 
 DIRECTORY = Path(__file__).parent / "corrupted"
 

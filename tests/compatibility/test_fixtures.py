@@ -1,28 +1,25 @@
 """The cluster directories and model files that releases have written must still open."""
 
-import contextlib
-import json
-import shutil
-from pathlib import Path
-
 import msgspec
 import numpy as np
 import pytest
 from scipy.special import expit
-from sklearn.datasets import load_svmlight_file
 
-from dualgap import Client, LocalCluster, load_model, predict_files
-from dualgap.cluster.layout import read_layout
+from dualgap import load_model, predict_files
 from dualgap.model.linear_model import ModelMetadata
-from tests.client.models.test_audit import substitute_version
-from tests.compatibility.fixed_ports import lock_fixed_ports
+from tests.client.interception import substitute_version
+from tests.compatibility.stored_clusters import (
+    ACTIVE_MODELS,
+    ETCD_DIRECTORIES,
+    FIXTURE_DIRECTORIES,
+    RELEASE_DIRECTORY,
+    ROUNDING_TOLERANCE,
+    assert_certificate,
+    open_copy,
+    read_records,
+    read_rows,
+)
 from tests.helpers import wait_until
-
-FIXTURE_DIRECTORIES = sorted((Path(__file__).parent / "fixtures").iterdir())
-RELEASE_DIRECTORY = Path(__file__).parent / "fixtures" / "0.1.0"
-ETCD_DIRECTORIES = [path for path in FIXTURE_DIRECTORIES if path.name.endswith("-etcd")]
-ROUNDING_TOLERANCE = 1e-13
-ACTIVE_MODELS = ("unfinished", "queued")
 
 
 @pytest.fixture(params=FIXTURE_DIRECTORIES, ids=lambda path: path.name)
@@ -30,34 +27,10 @@ def fixture_directory(request):
     return request.param
 
 
-@contextlib.contextmanager
-def start_copy(fixture_directory, tmp_path, *omitted_patterns):
-    ignore = shutil.ignore_patterns(*omitted_patterns)
-    directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster", ignore=ignore)
-    with lock_fixed_ports(read_layout(directory)), LocalCluster.start(directory, None) as cluster:
-        yield cluster
-
-
-@contextlib.contextmanager
-def open_copy(*arguments):
-    with start_copy(*arguments) as cluster, Client(cluster.urls, retry_timeout=60) as client:
-        yield client
-
-
 @pytest.fixture
 def client(fixture_directory, tmp_path):
     with open_copy(fixture_directory, tmp_path) as client:
         yield client
-
-
-def read_rows(fixture_directory):
-    return load_svmlight_file(fixture_directory / "rows.libsvm", zero_based=True)
-
-
-def read_records(fixture_directory, model=None):
-    """Return what the release that wrote the fixture served for each retained version."""
-    records = map(json.loads, (fixture_directory / "versions.jsonl").read_text().splitlines())
-    return [record for record in records if model in (None, record["version"]["model"])]
 
 
 def read_versions(fixture_directory, model):
@@ -83,17 +56,6 @@ def list_finished_records(fixture_directory):
         for record in read_records(fixture_directory)
         if record["version"]["certified"] or record["version"]["model"] not in ACTIVE_MODELS
     ]
-
-
-def assert_certificate(client, fixture_directory, version):
-    """Audit version, and recompute its objective from the original rows."""
-    assert version.certified
-    assert client.audit_version(version.model, version.version).mismatches == []
-    model = client.download_model(version.model, version.version)
-    matrix, labels = read_rows(fixture_directory)
-    margins = matrix @ model.weights + model.intercept
-    objective = np.logaddexp(0, (1 - 2 * labels) * margins).mean() + model.penalty
-    assert version.dual <= objective <= version.primal + ROUNDING_TOLERANCE
 
 
 def test_model_file_gives_the_same_predictions(fixture_directory):

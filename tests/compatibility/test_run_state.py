@@ -11,7 +11,7 @@ from sklearn.datasets import dump_svmlight_file
 from dualgap import Client, LocalCluster
 from tests.compatibility.client_process import ClientProcess
 from tests.compatibility.releases import extract_release
-from tests.compatibility.test_fixtures import read_rows, start_copy
+from tests.compatibility.stored_clusters import read_rows, start_copy
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures" / "0.2.0"
 SCRIPT_PATH = Path(__file__).parents[2] / "examples" / "run_state.py"

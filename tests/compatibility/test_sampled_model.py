@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.client.test_requested_objective import assert_logistic_certificate
-from tests.compatibility.test_fixtures import RELEASE_DIRECTORY, open_copy, read_rows
+from tests.client.problems import assert_logistic_certificate
+from tests.compatibility.stored_clusters import RELEASE_DIRECTORY, open_copy, read_rows
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])

@@ -16,7 +16,7 @@ from dualgap.protocol.records import Root
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.records import decode_record, encode_record
 from dualgap.transport.tcp import TcpNetwork
-from tests.compatibility.test_fixtures import RELEASE_DIRECTORY, start_copy
+from tests.compatibility.stored_clusters import RELEASE_DIRECTORY, start_copy
 from tests.coordinator.web.helpers import send_request
 from tests.helpers import wait_until
 

@@ -13,7 +13,7 @@ from dualgap.errors import ConflictError
 from dualgap.protocol import api
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.storage.records import decode_record
-from tests.simulation.cluster import Cluster
+from tests.simulation.cluster import Cluster, Machine
 from tests.simulation.network import MemoryNetwork
 from tests.simulation.scenario import Scenario
 
@@ -96,3 +96,50 @@ def make_disks_read_only(machine):
         for disk, name in itertools.product(machine.disks, ["write_file", "delete_file"]):
             stack.enter_context(mock.patch.object(disk, name, side_effect=error))
         yield
+
+
+class BranchOperator(Operator):
+    """In each test, only the current history ends with a drained worker."""
+
+    def __init__(self, server_count=3):
+        super().__init__(3, server_count)
+        self.other_machines = [item for item in self.machines if item.role != "server"]
+
+    def create_servers(self, indexes):
+        return [Machine(self.cluster, "server", index) for index in indexes]
+
+    async def drain_servers(self, servers):
+        for server in servers:
+            await self.send_request(api.DrainNode(server.node_id))
+            await asyncio.sleep(3.0)
+        while (await self.send_request(api.GetStatus())).under_replicated_blob_count != 0:
+            await asyncio.sleep(0.5)
+
+    async def discard_history(self, added, drained):
+        """Back up, replace the drained servers by the added ones, stop all nodes, and restore."""
+        await self.start_machines(self.machines)
+        await self.stop_machines(self.machines)
+        backup, store_backup = copy_disks(self.machines), self.cluster.metadata.revisions[-1:]
+        await self.start_machines(self.machines + added)
+        await self.drain_servers(drained)
+        await self.commit_drains(*[True, False] * 10)
+        await self.stop_machines(self.machines + added)
+        restore_disks(backup)
+        self.cluster.metadata.revisions = store_backup
+
+    async def restore_servers(self, restored, commit_count, paused=()):
+        """Back up, commit, and restore etcd and only some servers."""
+        await self.start_machines(self.machines)
+        await self.commit_drains(True)
+        await self.stop_machines(self.machines)
+        backup, revisions = copy_disks(restored), self.cluster.metadata.revisions[-1:]
+        await self.start_machines(self.machines)
+        await self.commit_drains(*[False] * commit_count)
+        for server in paused:
+            server.loop.pause_count += 1
+        await self.replace_store(revisions, [item for item in self.servers if item not in paused])
+        restore_disks(backup)
+
+    async def replace_store(self, revisions, running_servers):
+        await self.stop_machines(self.other_machines + running_servers)
+        self.cluster.metadata.revisions = revisions

@@ -10,7 +10,7 @@ from dualgap.consensus.stored_record import read_root_record
 from dualgap.consensus.witness_record_file import WitnessRecordFile, WitnessState
 from dualgap.errors import UnavailableError
 from dualgap.storage.record_files import write_record_file
-from tests.consensus.test_root_register import advance_pointer, run_maintenance
+from tests.consensus.registers import advance_pointer, run_maintenance
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 
 

@@ -7,10 +7,12 @@ import pytest
 
 from dualgap.cluster.etcd_supervisor import ELECTION_TIMEOUT
 from tests.consensus.etcd_cluster import EtcdCluster
-from tests.consensus.test_etcd_old_disks import copy_disk, restart_members, wait_for_one_store
-from tests.consensus.test_etcd_recovery import (
+from tests.consensus.etcd_members import (
+    copy_disk,
     erase_members,
     etcd_version,  # noqa: F401
+    restart_members,
+    wait_for_one_store,
     wait_for_readiness,
 )
 

@@ -3,75 +3,23 @@
 import asyncio
 import os
 import random
-import shutil
 
 import pytest
 
 from dualgap.cluster.etcd_views import can_initialize_with
-from dualgap.consensus.etcd_gateway import EtcdGateway
-from dualgap.consensus.metadata_factory import open_metadata_store
-from dualgap.errors import UnavailableError
 from tests.consensus.etcd_cluster import EtcdCluster, retry_operation
-from tests.consensus.test_etcd_recovery import (
+from tests.consensus.etcd_members import (
     call_member,
+    copy_disk,
     erase_members,
     etcd_version,  # noqa: F401
+    restart_members,
+    wait_for_one_store,
     wait_for_readiness,
 )
 
 pytestmark = pytest.mark.usefixtures("etcd_version")
 SEEDS = range(*map(int, os.environ.get("ETCD_SWEEP_SEEDS", "0:2").split(":")))
-
-
-async def wait_for_one_store(cluster):
-    """Wait until all members vote under the same ids, and a swap takes effect on all of them."""
-
-    async def require_one_store():
-        value = os.urandom(8)
-        await stores[0].swap_value("key", await stores[0].read_value("key"), value)
-        member_ids = set()
-        for store, endpoint in zip(stores, cluster.endpoints, strict=True):
-            if await store.read_value("key") != value:
-                raise UnavailableError(f"{endpoint} has another value")
-            reply = await gateway.call_member(endpoint, "cluster/member/list", {}, 2)
-            member_ids.update(member["ID"] for member in reply["members"])
-        if len(member_ids) != len(stores):
-            raise UnavailableError(f"member_ids={member_ids}")
-
-    gateway = EtcdGateway(None)
-    stores = [open_metadata_store([endpoint], None) for endpoint in cluster.endpoints]
-    try:
-        await retry_operation(require_one_store)
-    finally:
-        for client in gateway, *stores:
-            await client.close()
-
-
-def copy_disk(cluster, index, name):
-    path = cluster.directories[index].with_suffix(f".{name}")
-    with cluster.pause_member(index):
-        return shutil.copytree(cluster.directories[index], path, copy_function=copy_sparse_file)
-
-
-def copy_sparse_file(source, destination):
-    """etcd preallocates 64 MB for each log file."""
-    with open(source, "rb") as reader, open(destination, "wb") as writer:
-        while chunk := reader.read(2**20):
-            if chunk != bytes(len(chunk)):
-                writer.write(chunk)
-            writer.seek(reader.tell())
-        writer.truncate()
-
-
-async def restart_members(cluster, disks):
-    """disks maps a member's index to "own", "empty" or the path of a copy."""
-    await cluster.kill_members(*disks)
-    for index, disk in disks.items():
-        if disk != "own":
-            shutil.rmtree(cluster.directories[index], ignore_errors=True)
-        if disk not in ("own", "empty"):
-            shutil.copytree(disk, cluster.directories[index], copy_function=copy_sparse_file)
-    cluster.start_members(*disks)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

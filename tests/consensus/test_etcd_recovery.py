@@ -1,11 +1,9 @@
 """Five etcd members, growth from three, recovery without an operator, and etcd's versions."""
 
 import asyncio
-import os
 import shutil
 import subprocess
 
-import aiohttp
 import psutil
 import pytest
 
@@ -14,64 +12,20 @@ from dualgap.cluster.etcd_process import read_minor_version
 from dualgap.consensus.etcd_gateway import EtcdGateway
 from dualgap.errors import UnavailableError
 from tests.consensus.etcd_cluster import EtcdCluster, retry_operation, wait_until_exited
-
-# `make test` unpacks etcd 3.5 here.
-ETCD_35_DIRECTORY = os.environ.get("ETCD_35_DIRECTORY", "")
-
-
-def prepend_path(monkeypatch, directory):
-    monkeypatch.setenv("PATH", f"{directory}{os.pathsep}{os.environ['PATH']}")
-
-
-def use_etcd_35(monkeypatch):
-    if not ETCD_35_DIRECTORY:
-        pytest.skip("ETCD_35_DIRECTORY is not set")
-    prepend_path(monkeypatch, ETCD_35_DIRECTORY)
-    assert read_minor_version() == 5
-
-
-@pytest.fixture(params=["system", "3.5"])
-def etcd_version(request, monkeypatch):
-    if request.param == "3.5":
-        use_etcd_35(monkeypatch)
-
-
-async def read_readiness(cluster, index):
-    url = cluster.endpoints[index].rpartition(":")[0] + f":{cluster.ready_ports[index]}/v1/ready"
-    try:
-        async with aiohttp.request("GET", url) as response:
-            return response.status, await response.text()
-    except aiohttp.ClientError:
-        return 0, ""
-
-
-async def wait_for_readiness(cluster, index, expected_status=200, expected_text=""):
-    async def require_reply():
-        status, text = await read_readiness(cluster, index)
-        if status != expected_status or expected_text not in text:
-            raise UnavailableError(text)
-
-    await retry_operation(require_reply)
-
-
-async def call_member(cluster, index, method, body):
-    gateway = EtcdGateway(cluster.tls)
-    try:
-        return await retry_operation(gateway.call_member, cluster.endpoints[index], method, body, 2)
-    finally:
-        await gateway.close()
+from tests.consensus.etcd_members import (
+    call_member,
+    erase_members,
+    prepend_path,
+    use_etcd_35,
+    wait_for_readiness,
+)
+from tests.consensus.etcd_members import etcd_version as etcd_version
 
 
 async def list_member_ids(cluster, index):
     """Return the ids by peer port."""
     members = (await call_member(cluster, index, "cluster/member/list", {}))["members"]
     return {int(item["peerURLs"][0].rpartition(":")[2]): item["ID"] for item in members}
-
-
-async def erase_members(cluster, *indices):
-    await cluster.kill_members(*indices)
-    for index in indices:
-        shutil.rmtree(cluster.directories[index])
 
 
 @pytest.mark.parametrize("is_paused", [False, True])

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from tests.consensus.etcd_cluster import EtcdCluster
-from tests.consensus.test_etcd_recovery import etcd_version  # noqa: F401
+from tests.consensus.etcd_members import etcd_version as etcd_version
 
 pytestmark = pytest.mark.usefixtures("etcd_version")
 

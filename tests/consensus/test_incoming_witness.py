@@ -8,7 +8,7 @@ import pytest
 from dualgap.consensus.stored_record import read_root_record
 from dualgap.consensus.witness_selection import REPLACEMENT_DELAY
 from dualgap.errors import UnavailableError
-from tests.consensus.test_root_register import advance_pointer, run_maintenance
+from tests.consensus.registers import advance_pointer, run_maintenance
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 
 

@@ -5,7 +5,7 @@ import pytest
 from dualgap.consensus.witness_record_file import SLOT_NAMES
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
-from tests.consensus.test_restored_history import Operator, copy_disks, restore_disks
+from tests.consensus.cluster_operator import Operator, copy_disks, restore_disks
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 

@@ -5,7 +5,7 @@ import shutil
 from dualgap import Client, LocalCluster
 from dualgap.cluster.layout import read_layout
 from tests.compatibility.fixed_ports import lock_fixed_ports
-from tests.compatibility.test_fixtures import ETCD_DIRECTORIES, read_records
+from tests.compatibility.stored_clusters import ETCD_DIRECTORIES, read_records
 from tests.helpers import wait_until
 
 

@@ -19,7 +19,7 @@ from tests.consensus.cluster_operator import (
 )
 from tests.simulation.cluster import Machine
 from tests.storage.fakes import measure_duration
-from tests.storage.test_disk_faults import inject_errors
+from tests.storage.support import inject_errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 COLLECTION_SECONDS = 120.0

@@ -15,21 +15,8 @@ from dualgap.consensus.stored_record import ROOT_KEY, read_root_record
 from dualgap.consensus.witness_record_file import WitnessRecordFile, WitnessState
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.storage.records import encode_record
+from tests.consensus.registers import advance_pointer, run_maintenance
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
-
-
-async def advance_pointer(register, commit_count=1):
-    pointer = await register.recover_pointer()
-    for _ in range(commit_count):
-        previous, pointer = pointer, RootPointer(pointer.sequence + 1, f"d{pointer.sequence + 1}")
-        await register.swap_pointer(previous, pointer)
-    return pointer
-
-
-async def run_maintenance(register, duration=6):
-    for _ in range(duration):
-        await register.maintain_witnesses()
-        await asyncio.sleep(1)
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])

@@ -15,13 +15,14 @@ from dualgap.storage.maintenance import _MaintenancePass
 from dualgap.storage.placement import rank_servers
 from dualgap.storage.records import decode_record
 from tests.consensus.cluster_operator import Operator, erase_disks
-from tests.coordinator.maintenance.test_replication_status import kill_server, wait_for_repair
-from tests.coordinator.state.test_commit_durability import (
+from tests.coordinator.support import (
     SEGMENT,
     commit_partition,
     create_simulation,
+    kill_server,
     run_steps,
     stage_partition,
+    wait_for_repair,
 )
 from tests.simulation.metadata import MetadataClient
 from tests.simulation.replicas import get_index_entries

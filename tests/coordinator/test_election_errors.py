@@ -6,7 +6,7 @@ import pytest
 
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
-from tests.consensus.test_restored_history import Operator
+from tests.consensus.cluster_operator import Operator
 from tests.simulation.cluster import Machine
 from tests.simulation.runner import wait_until
 

@@ -8,8 +8,8 @@ from dualgap.errors import NotFoundError
 from dualgap.protocol import api
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.scheduling.timing import Timing
-from tests.consensus.test_restored_history import Operator
-from tests.coordinator.jobs.test_joining_workers import create_simulation, run_job
+from tests.consensus.cluster_operator import Operator
+from tests.coordinator.jobs.joining_workers import create_simulation, run_job
 from tests.simulation.runner import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")

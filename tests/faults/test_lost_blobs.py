@@ -9,31 +9,20 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from dualgap import Client, LocalCluster
+from dualgap import Client
 from dualgap.client.datasets import imports
 from dualgap.protocol.records import BlockList
 from dualgap.storage.blob_messages import FindBlobs
-from dualgap.storage.disk import FileDisk
-from dualgap.storage.pack_format import scan_pack
 from dualgap.storage.records import decode_record
 from tests.client.problems import write_partitions
+from tests.faults.lost_blobs import (
+    list_copies,
+    open_cluster,
+    stop_nodes,
+    train_and_audit,
+    wait_for_repair,
+)
 from tests.helpers import wait_until
-
-
-@contextlib.contextmanager
-def open_cluster(directory, server_count, metadata=None):
-    with (
-        LocalCluster.start(directory / "cluster", 1, server_count, 1, metadata) as cluster,
-        Client(cluster.urls, retry_timeout=120) as client,
-    ):
-        yield cluster, client, [node for node in cluster.nodes if node.role == "server"]
-
-
-@contextlib.contextmanager
-def stop_nodes(cluster, nodes):
-    cluster.kill_nodes([node.node_id for node in nodes])
-    yield
-    cluster.restart_nodes([node.node_id for node in nodes])
 
 
 @contextlib.contextmanager
@@ -54,21 +43,6 @@ def hold_import_before_commit(client, paths, monkeypatch):
         finally:
             released.set()
         assert len(result.result().added) == len(paths)
-
-
-def train_and_audit(client, model):
-    client.train_model(model, ["rows"], l2="10/n", gap=1e-2)
-    assert not client.audit_version(model).mismatches
-
-
-def wait_for_repair(client):
-    wait_until(lambda: client.get_status().under_replicated_blob_count == 0, "the repair")
-
-
-def list_copies(server, digest):
-    disk = FileDisk(server.data_directory / "blobs")
-    scans = (scan_pack(disk, name, size) for name, size in disk.list_files().items())
-    return [(disk, entry) for scan in scans for key, entry in scan if key == digest]
 
 
 @pytest.mark.parametrize("metadata", ["sqlite", "etcd"])

@@ -8,7 +8,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.protocol.records import JobArchive
 from dualgap.storage.records import EncodedRecord
 from tests.client.problems import write_partitions
-from tests.faults.test_lost_blobs import (
+from tests.faults.lost_blobs import (
     list_copies,
     open_cluster,
     stop_nodes,

@@ -6,7 +6,7 @@ from dualgap.cli.main import main
 from dualgap.storage.records import decode_record
 from dualgap.storage.weights import WeightIndex
 from tests.client.problems import write_partitions
-from tests.faults.test_lost_blobs import list_copies, open_cluster, stop_nodes
+from tests.faults.lost_blobs import list_copies, open_cluster, stop_nodes
 from tests.helpers import wait_until
 
 

@@ -8,8 +8,8 @@ from tests.faults.checks import observations
 from tests.faults.checks.jobs import check_jobs
 from tests.faults.checks.publication import check_unpublished_models
 from tests.faults.checks.report import Report
+from tests.faults.example_history import WEIGHTS, ExampleHistory
 from tests.faults.history import History
-from tests.faults.test_checker import WEIGHTS, ExampleHistory
 from tests.faults.workload import get_last_version
 
 # A letter is a round whose model is good, diverged or unevaluated, and published if in upper case.

@@ -24,17 +24,9 @@ from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.ingest.source_files import describe_file
 from dualgap.schema.specification import ReadOptions, require_same_specification
 from dualgap.storage.digests import compute_digest
-from tests.formats.comparison import hash_key, list_entries, read_file, write_file
+from tests.formats.comparison import VECTOR_TYPE, hash_key, list_entries, read_file, write_file
 
 CSV = "label,site\n1,a\n"
-VECTOR_TYPE = pa.struct(
-    {
-        "type": pa.int8(),
-        "size": pa.int32(),
-        "indices": pa.list_(pa.int32()),
-        "values": pa.list_(pa.float64()),
-    }
-)
 
 
 @pytest.fixture(autouse=True)

@@ -2,31 +2,28 @@
 
 import gzip
 import json
-import multiprocessing
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from multiprocessing.managers import BaseManager, NamespaceProxy
+from multiprocessing.managers import NamespaceProxy
 from types import SimpleNamespace
 from urllib.parse import parse_qs, unquote, urlsplit
 
-import pandas as pd
 import pytest
 from pyarrow import fs
 
 from dualgap.errors import DualgapError, InvalidInputError, UnavailableError
 from dualgap.files import locations
 from dualgap.files.listing import list_partition_files
-from tests.cli.test_remote_input import Bucket
-from tests.files.test_object_store_outages import create_file_system
-from tests.formats.comparison import read_file
+from tests.files.object_stores import (
+    CONTENT,
+    FILES,
+    Bucket,
+    ServerManager,
+    count_rows,
+    create_file_system,
+)
+from tests.files.object_stores import server_manager as server_manager
 
-CONTENT = b"1 1:1\n0 2:1\n"
-FILES = {
-    "part": CONTENT,
-    "part.gz": gzip.compress(CONTENT),
-    "part.csv": b"label,site\n1,a\n0,b\n",
-    "part.parquet": pd.DataFrame({"label": [0, 1], "site": "a"}).to_parquet(),
-}
 SLOW_DOWN_DOCUMENT = b"<Error><Code>SlowDown</Code><HostId>%s</HostId></Error>" % (b"x" * 300)
 HTTP_DATE = "Mon, 01 Jan 2024 00:00:00 GMT"
 HEADERS = {
@@ -146,17 +143,7 @@ def start_server():
     return server
 
 
-class ServerManager(BaseManager):
-    """Runs the endpoints in another process, because pyarrow holds the GIL in a GCS request."""
-
-
 ServerManager.register("start_server", start_server, NamespaceProxy)
-
-
-@pytest.fixture(scope="module")
-def server_manager():
-    with ServerManager(ctx=multiprocessing.get_context("spawn")) as manager:
-        yield manager
 
 
 @pytest.fixture
@@ -170,10 +157,6 @@ def server(server_manager, monkeypatch):
 
     monkeypatch.setattr(locations, "_open_file_system", open_file_system)
     return server
-
-
-def count_rows(uri):
-    return [read_file(path).row_count for path in list_partition_files([uri])]
 
 
 @pytest.mark.parametrize("scheme", ["gs", "abfs"])

@@ -1,36 +1,16 @@
 """Outages of GCS and Azure, from mock endpoints and closed ports on loopback."""
 
 import socket
-from datetime import timedelta
 from urllib.parse import parse_qs
 
 import pytest
-from pyarrow import fs
 
 from dualgap.cluster.certificates import create_certificates
 from dualgap.errors import DualgapError
 from dualgap.files import locations
 from dualgap.files.listing import list_partition_files
 from dualgap.transport.tls import load_tls
-from tests.cli.test_object_store_access import run_endpoint
-
-
-def create_file_system(scheme, address, protocol, retry_seconds=0.1):
-    if scheme == "gs":
-        return fs.GcsFileSystem(
-            anonymous=True,
-            scheme=protocol,
-            endpoint_override=address,
-            retry_time_limit=timedelta(seconds=retry_seconds),
-        )
-    return fs.AzureFileSystem(
-        "account",
-        account_key="ZHVtbXk=",
-        blob_storage_authority=address,
-        dfs_storage_authority=address,
-        blob_storage_scheme=protocol,
-        dfs_storage_scheme=protocol,
-    )
+from tests.files.object_stores import create_file_system, run_endpoint
 
 
 def get_exit_status(monkeypatch, scheme, address, protocol="http"):

@@ -20,9 +20,8 @@ from dualgap.formats import parquet
 from dualgap.ingest.source_files import describe_file
 from dualgap.schema.specification import ReadOptions
 from dualgap.worker.file_listing import create_listing
-from tests.cli.test_remote_input import Bucket
-from tests.files.test_named_objects import CONTENT, FILES, count_rows
-from tests.files.test_named_objects import server_manager as server_manager
+from tests.files.object_stores import CONTENT, FILES, Bucket, count_rows
+from tests.files.object_stores import server_manager as server_manager
 from tests.formats.comparison import assert_rows_equal, read_file
 
 URIS = {
@@ -144,7 +143,7 @@ def test_forked_child_refuses_the_azure_connections_of_its_parent(server):
 def test_forked_child_reads_from_azure_if_its_parent_has_not(server):
     program = """
 import os, sys
-from tests.files.test_named_objects import count_rows
+from tests.files.object_stores import count_rows
 assert count_rows(sys.argv[1]) == [2]
 if process_id := os.fork():
     assert os.waitpid(process_id, 0)[1] == 0

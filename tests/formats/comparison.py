@@ -18,6 +18,20 @@ from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.schema.specification import FeatureSpecification, ReadOptions
 from dualgap.scoring.file_scoring import predict_files
 
+VECTOR_TYPE = pa.struct(
+    {
+        "type": pa.int8(),
+        "size": pa.int32(),
+        "indices": pa.list_(pa.int32()),
+        "values": pa.list_(pa.float64()),
+    }
+)
+SPARSE_COLUMNS = {
+    "label": [0, 1, 1],
+    "click": [1, 0, 1],
+    "weight": [2.0, 3.0, 1.0],
+    "indices": [[1], [2], [2]],
+}
 MODULUS = 2**16
 
 
@@ -95,3 +109,13 @@ def read_file(path, thread_count=1, **options):
 def write_file(path, content):
     path.write_bytes(content.encode() if isinstance(content, str) else content)
     return path
+
+
+def create_file_model(path, content, **options):
+    properties = describe_source(write_file(path, content), ReadOptions(None, 97, **options))
+    return create_model(np.linspace(-1, 1, 97), specification=properties.specification)
+
+
+def predict_content(path, content, model, **options):
+    batches = predict_files(write_file(path, content), model, ReadOptions(**options))
+    return [prediction for batch in batches for prediction in batch.tolist()]

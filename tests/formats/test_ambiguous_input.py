@@ -13,14 +13,15 @@ from dualgap.errors import InvalidInputError
 from dualgap.formats.readers import describe_source
 from dualgap.schema.specification import FeatureSpecification
 from tests.formats.comparison import (
+    create_file_model,
     create_model,
     hash_key,
     hash_legacy_key,
     list_entries,
+    predict_content,
     read_file,
     write_file,
 )
-from tests.formats.test_row_accounting import create_table_model, predict_content
 
 
 @pytest.fixture
@@ -42,7 +43,7 @@ def create_trained_model(path, content, keys, **options):
     ("index", "line"), [(1, "1,a,x,extra"), (1, "1"), (1, ",a,x"), (0, '1,"red, or,x')]
 )
 def test_stray_quotes_around_an_irregular_line_are_refused(path, label, line_count, index, line):
-    model = create_table_model(path, "label,query,site\n1,a,x\n")
+    model = create_file_model(path, "label,query,site\n1,a,x\n")
     lines = [f"{label},{cell},x" for cell in ('"red', *"a" * (line_count - 2), '27"')]
     lines[index] = line
     with pytest.raises(InvalidInputError, match=f"line 2: .* joins {line_count} lines"):
@@ -63,7 +64,7 @@ def test_cell_of_two_lines_is_valid_in_a_standard_file(path):
 
 @pytest.mark.parametrize(("label", "line_count"), [("1", 2), ("?", 2), ("?", 15)])
 def test_stray_quotes_are_refused_in_a_file_with_unescaped_quotes(path, label, line_count):
-    model = create_table_model(path, "label,query\n1,a\n")
+    model = create_file_model(path, "label,query\n1,a\n")
     cells = '"red', *"a" * (line_count - 2), '27"', '5" disk'
     content = "label,query\n" + "".join(f"{label},{cell}\n" for cell in cells)
     with pytest.raises(InvalidInputError, match=f"line 2: .* joins {line_count} lines"):
@@ -92,7 +93,7 @@ def test_prose_with_commas_is_one_cell(path):
     ],
 )
 def test_header_with_numbers_is_not_scored(path, header, row, is_label_absent):
-    model = create_table_model(path, "1," * is_label_absent + f"{row}\n")
+    model = create_file_model(path, "1," * is_label_absent + f"{row}\n")
     content, options = f"{header}\n" + f"{row}\n" * 30, {"is_label_absent": is_label_absent}
     with pytest.raises(InvalidInputError, match="remove line 1, or use --no-header"):
         predict_content(path, content, model, **options)
@@ -101,7 +102,7 @@ def test_header_with_numbers_is_not_scored(path, header, row, is_label_absent):
 
 def test_title_of_a_headerless_file_is_not_scored(path):
     content = "1,us,5,web\n0,de,6,app\n"
-    model = create_table_model(path, content)
+    model = create_file_model(path, content)
     with pytest.raises(InvalidInputError, match="remove line 1"):
         predict_content(path, "Report,,,\n" + content, model)
     assert len(predict_content(path, "?,,,\n" + content, model)) == 3
@@ -118,7 +119,7 @@ def test_first_row_of_unique_words_needs_no_header_whatever_the_weights(path, ro
 
 
 def test_single_row_with_a_number_in_a_numeric_column_is_scored(path):
-    model = create_table_model(path, "1,us,web,0.5\n")
+    model = create_file_model(path, "1,us,web,0.5\n")
     assert len(predict_content(path, "de,app,7\n", model, is_label_absent=True)) == 1
 
 
@@ -164,7 +165,7 @@ def test_first_row_with_new_categories_is_scored(path, content):
 def test_header_that_names_a_column_like_one_of_its_values_is_not_scored(
     path, header, row, row_count
 ):
-    model = create_table_model(path, f"1,{row}\n")
+    model = create_file_model(path, f"1,{row}\n")
     content = f"{header}\n" + f"{row}\n" * row_count
     with pytest.raises(InvalidInputError, match="remove line 1, or use --no-header"):
         predict_content(path, content, model, is_label_absent=True)
@@ -181,7 +182,7 @@ def test_header_that_names_a_column_like_one_of_its_values_is_not_scored(
     ],
 )
 def test_header_of_mostly_numbers_is_not_scored(path, header, row, row_count):
-    model = create_table_model(path, f"1,{row}\n")
+    model = create_file_model(path, f"1,{row}\n")
     content = f"{header}\n" + f"{row}\n" * row_count
     with pytest.raises(InvalidInputError, match="remove line 1, or use --no-header"):
         predict_content(path, content, model, is_label_absent=True)
@@ -190,7 +191,7 @@ def test_header_of_mostly_numbers_is_not_scored(path, header, row, row_count):
 @pytest.mark.parametrize("total", ["Total,,3", "Grand total,,3.5", ",SUM:,3"])
 def test_total_row_is_neither_trained_nor_scored(path, total):
     content = "geo,site,label\nus,web,1\nde,app,2\n"
-    model = create_table_model(path, content)
+    model = create_file_model(path, content)
     with pytest.raises(InvalidInputError, match=r"line 4: .* may be a total"):
         predict_content(path, f"{content}{total}\n", model)
     with pytest.raises(InvalidInputError, match=r"line 4: .* may be a total"):
@@ -204,7 +205,7 @@ def test_total_may_be_a_category(path, rows):
 
 
 def test_table_model_scores_tab_separated_times(path):
-    model = create_table_model(path, "1,12:30\n")
+    model = create_file_model(path, "1,12:30\n")
     assert predict_content(path, "1\t12:30\n", model) == predict_content(path, "1,12:30\n", model)
     for content in ("1 12:30\n", "1\t12:1\n", "1\t12:30 13:30\n"):
         with pytest.raises(InvalidInputError, match="found feature indices"):
@@ -318,7 +319,7 @@ def test_parquet_signature_in_a_cell_is_valid(path):
 @pytest.mark.parametrize("version", [1, 2, 3])
 @pytest.mark.parametrize("value", [3, 2.5, "top"])
 def test_enumeration_member_has_the_key_of_its_value(path, value, version):
-    model = create_table_model(path, "label,a\n1,x\n", hashing_version=version)
+    model = create_file_model(path, "label,a\n1,x\n", hashing_version=version)
     member = enum.Enum("Slot", {"TOP": value}, type=type(value)).TOP
     expected = predict_row({"a": value}, model)
     assert predict_table({"a": [member]}, model)[0] == predict_row({"a": member}, model) == expected
@@ -326,6 +327,6 @@ def test_enumeration_member_has_the_key_of_its_value(path, value, version):
 
 @pytest.mark.parametrize("cells", [{0: "x", 1: "y"}, {"x", "y"}, "xy", b"xy"], ids=type)
 def test_column_that_is_no_sequence_of_cells_is_refused(path, cells):
-    model = create_table_model(path, "label,a\n1,x\n")
+    model = create_file_model(path, "label,a\n1,x\n")
     with pytest.raises(InvalidInputError, match="column 'a' has the type"):
         predict_table({"a": cells}, model)

@@ -17,9 +17,16 @@ from dualgap.errors import InvalidInputError
 from dualgap.formats.csv import delimited
 from dualgap.formats.readers import describe_source
 from dualgap.schema.specification import ReadOptions
-from dualgap.scoring.file_scoring import predict_files
 from dualgap.synthetic.writers import write_lines
-from tests.formats.comparison import create_model, hash_key, list_entries, read_file, write_file
+from tests.formats.comparison import (
+    create_file_model,
+    create_model,
+    hash_key,
+    list_entries,
+    predict_content,
+    read_file,
+    write_file,
+)
 
 COMPRESSORS = {
     "xz": lzma.compress,
@@ -34,16 +41,6 @@ LIBSVM_PART = "".join(f"{index % 2} {index}:1\n" for index in range(300)).encode
 @pytest.fixture
 def path(tmp_path):
     return tmp_path / "rows.csv"
-
-
-def create_table_model(path, content, **options):
-    properties = describe_source(write_file(path, content), ReadOptions(None, 97, **options))
-    return create_model(np.linspace(-1, 1, 97), specification=properties.specification)
-
-
-def predict_content(path, content, model, **options):
-    batches = predict_files(write_file(path, content), model, ReadOptions(**options))
-    return [prediction for batch in batches for prediction in batch.tolist()]
 
 
 @pytest.mark.parametrize("codec", COMPRESSORS)
@@ -123,7 +120,7 @@ def test_row_after_a_blank_row_is_kept(path, blank_row):
 @pytest.mark.parametrize("other_names", [(), ("label",), ("",)])
 def test_row_of_missing_cells_is_scored(path, monkeypatch, other_names, chunk_byte_count):
     monkeypatch.setattr(delimited, "CHUNK_BYTE_COUNT", chunk_byte_count)
-    model = create_table_model(path, "label,site\n1,a\n")
+    model = create_file_model(path, "label,site\n1,a\n")
     sites = [None, "a", None, "b\nc", None]
     table = pa.table({name: [None] * 5 for name in other_names} | {"site": sites})
     pq.write_table(table, path)
@@ -141,7 +138,7 @@ def test_unlabeled_libsvm_row_without_features_is_scored(tmp_path):
 
 @pytest.mark.parametrize("header", ["label,site", '\ufeff"label","site"', "Site,Label"])
 def test_repeated_header_is_not_scored(path, header):
-    model = create_table_model(path, "label,site\n1,a\n")
+    model = create_file_model(path, "label,site\n1,a\n")
     assert len(predict_content(path, "label,site\n1,site\nsite,site\n", model)) == 2
     with pytest.raises(InvalidInputError, match="line 4: the row repeats the header"):
         predict_content(path, f"label,site\n1,a\n,\n{header}\n0,b\n", model)
@@ -149,7 +146,7 @@ def test_repeated_header_is_not_scored(path, header):
 
 @pytest.mark.parametrize("content", ["?,1,2\n", "?,5,6\n", "0,1,2\n1,5,6\n"])
 def test_first_row_of_a_headerless_file_is_scored(path, content):
-    model = create_table_model(path, "1,5,6\n")
+    model = create_file_model(path, "1,5,6\n")
     assert len(predict_content(path, content, model)) == content.count("\n")
 
 
@@ -157,12 +154,12 @@ def test_first_row_of_a_headerless_file_is_scored(path, content):
     "content", ["s0,unknown\ns1,2\ns2,3\n", "7,unknown\n8,2\n", "a,unknown\na,2\na,3\n"]
 )
 def test_first_row_without_a_label_is_scored(path, content):
-    model = create_table_model(path, "1,a,6\n")
+    model = create_file_model(path, "1,a,6\n")
     assert len(predict_content(path, content, model, is_label_absent=True)) == content.count("\n")
 
 
 def test_absent_label_does_not_shift_the_check_of_dates(path):
-    model = create_table_model(path, "1,2024-01-02,1/2/2024\n", ignore_columns=("2",))
+    model = create_file_model(path, "1,2024-01-02,1/2/2024\n", ignore_columns=("2",))
     options = {"is_label_absent": True, "header": False}
     assert len(predict_content(path, "2024-01-02,1/2/2024\n", model, **options)) == 1
     with pytest.raises(InvalidInputError, match=r"local format.*'1'"):
@@ -171,7 +168,7 @@ def test_absent_label_does_not_shift_the_check_of_dates(path):
 
 @pytest.mark.parametrize("content", ["1,7,x\n0,8,y\n", "1,1,x\n0,1,y\n"])
 def test_headerless_file_without_its_weight_or_a_feature_is_refused(path, content):
-    model = create_table_model(path, "1,1,7,x\n0,1,8,y\n", weight_column="1")
+    model = create_file_model(path, "1,1,7,x\n0,1,8,y\n", weight_column="1")
     expected = predict_content(path, path.read_text(), model)
     assert predict_content(path, "5,7,x\n5,8,y\n", model, is_label_absent=True) == expected
     with pytest.raises(InvalidInputError, match="keep the weight column") as error:

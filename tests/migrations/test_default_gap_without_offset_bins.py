@@ -20,7 +20,7 @@ from dualgap.rows.matrices import create_rows
 from dualgap.rows.offset_statistics import create_offset_bins
 from dualgap.rows.summary import merge_summaries, summarize_rows
 from dualgap.solver.losses.logistic import LogisticLoss
-from tests.protocol.test_default_gap import compute_constant_loss
+from tests.protocol.builders import compute_constant_loss
 
 
 def merge_like_second_release(summaries):

@@ -8,11 +8,7 @@ import pytest
 
 from dualgap import ReadOptions
 from dualgap.errors import InvalidInputError
-from tests.files.test_directories import VECTOR_TYPE
-from tests.formats.comparison import write_file
-from tests.migrations import test_unrecorded_options
-
-import_like_second_release = test_unrecorded_options.import_like_second_release
+from tests.formats.comparison import VECTOR_TYPE, write_file
 
 
 def write_row(path, **values):

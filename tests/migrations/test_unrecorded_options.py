@@ -1,50 +1,16 @@
 """Imports into datasets of release 0.2.0, which stored only some of their read options."""
 
 import shutil
-from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-import xxhash
-from msgspec import structs
 
 from dualgap import ReadOptions
-from dualgap.client.datasets import imports
 from dualgap.errors import InvalidInputError
-from dualgap.protocol.api import AddPartitions
-from dualgap.protocol.records import FilePath
-from dualgap.schema.specification import FeatureSpecification
-from tests.client.datasets.test_stored_specification import SPARSE_COLUMNS
-from tests.files.test_directories import VECTOR_TYPE
-from tests.formats.comparison import write_file
+from tests.formats.comparison import SPARSE_COLUMNS, VECTOR_TYPE, write_file
 
 WEIGHTED = ReadOptions(weight_column="weight")
-
-
-@pytest.fixture
-def import_like_second_release(shared_client, unique_name, monkeypatch):
-    class ReleasedRequest:
-        def __new__(cls, dataset, specification, partitions, write_sequence, identities, expiry):
-            fields = {"unterminated_length": None, "row_identity": None, "stated_feature_count": 0}
-            partitions = tuple(structs.replace(part, **fields) for part in partitions)
-            if specification.vector_column:  # The content digest did not cover it.
-                (part,) = partitions
-                digest = xxhash.xxh3_128_hexdigest(Path(part.name).read_bytes())
-                identity = digest + part.identity[len(digest) :]
-                partitions = (structs.replace(part, identity=identity),)
-            partitions = tuple(
-                structs.replace(part, paths=(FilePath(part.name),)) for part in partitions
-            )
-            specification = FeatureSpecification(*structs.astuple(specification)[:3])
-            return AddPartitions(dataset, specification, partitions, write_sequence)
-
-    def import_file(*arguments):
-        with monkeypatch.context() as patch:
-            patch.setattr(imports, "AddPartitions", ReleasedRequest)
-            shared_client.import_files(unique_name, *arguments)
-
-    return import_file
 
 
 def write_sparse_file(directory, index, names=tuple(SPARSE_COLUMNS)):

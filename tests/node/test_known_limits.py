@@ -5,8 +5,7 @@ import contextlib
 import pytest
 
 from dualgap.errors import UnavailableError
-from tests.consensus.cluster_operator import copy_disks, restore_disks
-from tests.consensus.test_history_branches import BranchOperator
+from tests.consensus.cluster_operator import BranchOperator, copy_disks, restore_disks
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")

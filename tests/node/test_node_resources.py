@@ -12,7 +12,7 @@ from dualgap.protocol.records import JobOptions
 from dualgap.training.messages import CacheBlocks
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EAGER_COLLECTION, Scenario
-from tests.worker.test_worker_state import list_blocks
+from tests.worker.support import list_blocks
 
 
 def create_simulation():

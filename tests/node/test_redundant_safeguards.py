@@ -6,7 +6,7 @@ from dualgap.errors import ExpiredWriteSequenceError
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
 from dualgap.storage.blob_messages import DeleteBlobs, ProtectedWriteSequences
-from tests.coordinator.state.test_commit_durability import (
+from tests.coordinator.support import (
     SEGMENT,
     commit_partition,
     create_simulation,

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tests.coordinator.jobs.test_memory_limits import SmallCluster, count_row_bytes
+from tests.coordinator.jobs.support import SmallCluster, count_row_bytes
 
 
 def test_admission_uses_the_last_memory_size_of_an_absent_worker(monkeypatch):

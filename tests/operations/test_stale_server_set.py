@@ -9,7 +9,7 @@ from dualgap.coordinator.state.term import SERVER_DISCOVERY_SECONDS
 from dualgap.errors import MissingBlobError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from tests.coordinator.state.test_commit_durability import (
+from tests.coordinator.support import (
     SEGMENT,
     commit_partition,
     create_simulation,

@@ -1,5 +1,8 @@
 """Minimal records for protocol tests."""
 
+import numpy as np
+import scipy.optimize
+
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.parameters import WorkerReport
 from dualgap.storage.blob_client import BlobRange
@@ -36,3 +39,12 @@ def run_steps(steps, between_steps=lambda: None):
             between_steps()
     except StopIteration as stop:
         return stop.value
+
+
+def compute_constant_loss(loss, labels, offsets, weights, fit_intercept):
+    def compute_loss(intercept):
+        margins = (2 * labels - 1) * (offsets + intercept)
+        losses = np.logaddexp(0, -margins) if loss == "logistic" else np.maximum(0, 1 - margins)
+        return np.average(losses, weights=weights)
+
+    return scipy.optimize.minimize_scalar(compute_loss).fun if fit_intercept else compute_loss(0)

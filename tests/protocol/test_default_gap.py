@@ -3,7 +3,6 @@ import math
 
 import numpy as np
 import pytest
-import scipy.optimize
 
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.rows.matrices import create_rows
@@ -11,6 +10,7 @@ from dualgap.rows.sparse_rows import slice_rows
 from dualgap.rows.summary import merge_summaries, summarize_rows
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.training.planning import create_plan
+from tests.protocol.builders import compute_constant_loss
 
 SIGNS = np.resize([1.0, -1.0], 1000)
 
@@ -46,15 +46,6 @@ def test_default_gap_follows_the_variance_of_the_labels(labels, expected_gap):
 def test_default_gap_follows_the_entropy_of_rare_clicks(rate):
     entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
     assert plan_gap(np.arange(1000) < 1000 * rate) == pytest.approx(min(1e-4, 1e-3 * entropy))
-
-
-def compute_constant_loss(loss, labels, offsets, weights, fit_intercept):
-    def compute_loss(intercept):
-        margins = (2 * labels - 1) * (offsets + intercept)
-        losses = np.logaddexp(0, -margins) if loss == "logistic" else np.maximum(0, 1 - margins)
-        return np.average(losses, weights=weights)
-
-    return scipy.optimize.minimize_scalar(compute_loss).fun if fit_intercept else compute_loss(0)
 
 
 @pytest.mark.parametrize("loss", ["logistic", "hinge"])

@@ -20,7 +20,7 @@ from dualgap.rows.summary import summarize_rows
 from dualgap.schema.specification import ReadOptions
 from dualgap.scoring import evaluation
 from dualgap.scoring.evaluation import evaluate_files
-from tests.model.test_models import create_model
+from tests.formats.comparison import create_model
 
 
 def compute_metric_sums(model, rows):

@@ -10,9 +10,8 @@ import pytest
 import scipy.sparse
 
 from dualgap import ReadOptions
-from tests.client.session.test_forked_processes import run_program
-from tests.formats.comparison import create_model
-from tests.formats.test_row_accounting import create_table_model
+from tests.client.session.programs import run_program
+from tests.formats.comparison import create_file_model, create_model
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 PROGRAM = """
@@ -97,14 +96,14 @@ assert list(predict_files(path, model))
 
 
 def test_stalled_file_does_not_block_a_fork(tmp_path):
-    model = create_table_model(path := tmp_path / "rows.csv", "0,a\n1,b\n")
+    model = create_file_model(path := tmp_path / "rows.csv", "0,a\n1,b\n")
     program = FILE_PROLOGUE + STALLED_READ_PROGRAM
     assert run_program(program, path, pickle.dumps(model).hex()) == "forked"
 
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet", "svm.gz", "npz"])
 def test_file_scoring_imports_modules_only_while_forks_wait(tmp_path, suffix):
-    model = create_table_model(path := tmp_path / "rows.csv", "label,site,x\n0,a,0.5\n1,é,1.5\n")
+    model = create_file_model(path := tmp_path / "rows.csv", "label,site,x\n0,a,0.5\n1,é,1.5\n")
     pyarrow.parquet.write_table(pyarrow.csv.read_csv(path), tmp_path / "rows.parquet")
     (tmp_path / "rows.svm.gz").write_bytes(gzip.compress(b"1 1:0.12345678901234567890123\n"))
     scipy.sparse.save_npz(tmp_path / "rows.npz", scipy.sparse.csr_matrix(np.eye(3)))

@@ -17,7 +17,7 @@ from tests.consensus.cluster_operator import Operator
 from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.metadata import MetadataClient
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
-from tests.storage.test_maintenance import DIGESTS, put_contents
+from tests.storage.support import DIGESTS, put_contents
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 

@@ -7,7 +7,7 @@ from dualgap.coordinator.jobs.model_selection import validate_candidate
 from dualgap.coordinator.maintenance.garbage_collector import GRACE_SECONDS
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from tests.coordinator.maintenance.test_replication_status import create_idle_simulation
+from tests.coordinator.support import create_idle_simulation
 from tests.simulation.runner import wait_until
 
 

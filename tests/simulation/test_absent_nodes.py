@@ -4,7 +4,7 @@ import asyncio
 
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
-from tests.simulation.test_step_down import run_with_leader
+from tests.simulation.support import run_with_leader
 
 
 def test_absent_nodes_are_listed_after_their_registrations_are_lost():

@@ -6,10 +6,10 @@ from dualgap.operations import dataset_evaluation
 from dualgap.protocol import api
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.storage.blob_client import BlobClient
-from tests.coordinator.jobs.test_failing_workers import run_job
+from tests.coordinator.jobs.support import run_job
 from tests.simulation.runner import Simulation
 from tests.simulation.scenario import Scenario
-from tests.simulation.test_reassignment import drop_incoming_messages, drop_messages_to_servers
+from tests.simulation.support import drop_incoming_messages, drop_messages_to_servers
 
 
 @pytest.mark.parametrize("has_one_split", [False, True])

@@ -9,21 +9,20 @@ from dualgap.protocol.records import JobOptions
 from tests.simulation.cluster import Cluster
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EXTENSIONS, Scenario, generate_scenario
+from tests.simulation.support import EXTENSION_SEEDS, run_extension
 from tests.simulation.violations import Violation
 
-SEEDS = range(40)
 
-
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", EXTENSION_SEEDS)
 @pytest.mark.parametrize("extension", EXTENSIONS)
 def test_promises_hold(extension, seed):
-    Simulation(EXTENSIONS[extension](generate_scenario(seed))).run_scenario()
+    run_extension(extension, seed)
 
 
 def require_violation(extension, expected_check):
     with pytest.raises(Violation) as failure:
-        for seed in SEEDS:
-            test_promises_hold(extension, seed)
+        for seed in EXTENSION_SEEDS:
+            run_extension(extension, seed)
     assert failure.value.check == expected_check
 
 

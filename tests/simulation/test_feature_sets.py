@@ -8,9 +8,9 @@ from dualgap.server.model_service import ModelService
 from dualgap.solver.exchange.model_source import ModelSource
 from dualgap.training.messages import PullModel
 from dualgap.worker import shard_exchange
-from tests.coordinator.jobs.test_stragglers import Experiment
-from tests.simulation import test_extensions
+from tests.coordinator.jobs.experiments import Experiment
 from tests.simulation.network import LOST
+from tests.simulation.support import EXTENSION_SEEDS, run_extension
 from tests.simulation.violations import Violation
 
 
@@ -30,8 +30,8 @@ def test_seeds_reach_every_kind_of_pull(monkeypatch):
         return reply
 
     monkeypatch.setattr(ModelSource, "select_model", record_selection)
-    for seed in test_extensions.SEEDS:
-        test_extensions.test_promises_hold("feature_sets", seed)
+    for seed in EXTENSION_SEEDS:
+        run_extension("feature_sets", seed)
         if len(+counts) == 6:
             return
     pytest.fail(f"the seeds reached only {counts}")
@@ -87,8 +87,8 @@ def test_use_of_a_model_other_than_the_base_is_caught(monkeypatch):
     find_base = shard_exchange.ShardExchange._find_base
     monkeypatch.setattr(shard_exchange.ShardExchange, "_find_base", find_any_model)
     with pytest.raises(Violation):
-        for seed in test_extensions.SEEDS:
-            test_extensions.test_promises_hold("feature_sets", seed)
+        for seed in EXTENSION_SEEDS:
+            run_extension("feature_sets", seed)
 
 
 def test_server_that_takes_another_state_for_the_base_sums_nothing(monkeypatch):

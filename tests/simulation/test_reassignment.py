@@ -12,6 +12,7 @@ from dualgap.training.messages import LoadBlocks
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
+from tests.simulation.support import drop_incoming_messages, drop_messages_to_servers
 
 WORKER_COUNT = 10
 ABSENT_FRACTION = 0.3
@@ -28,16 +29,6 @@ def kill_machine(cluster, machine):
 
 def drop_outgoing_messages(cluster, machine):
     cluster.bus.rules.append(lambda source, target, _: LOST if source == machine.address else 0)
-
-
-def drop_incoming_messages(cluster, machine):
-    cluster.bus.rules.append(lambda source, target, _: LOST if target == machine.address else 0)
-
-
-def drop_messages_to_servers(cluster, machine):
-    cluster.bus.rules.append(
-        lambda source, target, _: LOST if source == machine.address and "server" in target else 0
-    )
 
 
 class FaultExperiment:

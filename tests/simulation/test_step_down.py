@@ -10,23 +10,8 @@ from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from tests.simulation.network import LOST
-from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import Scenario
-
-
-def run_with_leader(run_test):
-    """Call run_test with an idle cluster, its leader and its other coordinator."""
-    simulation = Simulation(Scenario(0, coordinator_count=2, activities=(), read_seconds=50.0))
-
-    async def run_faults():
-        await wait_until(lambda: simulation.history.states[-1].root.datasets)
-        await asyncio.sleep(6)
-        (leader,) = simulation.cluster.list_leaders()
-        (follower,) = set(simulation.cluster.list_machines("coordinator")) - {leader}
-        await run_test(simulation, leader, follower)
-        simulation.cluster.bus.rules.clear()
-
-    simulation.run_scenario(run_faults)
+from tests.simulation.runner import wait_until
+from tests.simulation.support import run_with_leader
 
 
 def block_calls(simulation, is_blocked):

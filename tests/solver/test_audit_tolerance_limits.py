@@ -9,7 +9,7 @@ from dualgap.model.objective import Objective
 from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense.block import decode_matrix, decode_vector
 from dualgap.solver.dense.tolerances import _SAFETY_FACTOR, compute_tolerances
-from tests.solver.test_dense_tolerances import TOLERANCE_MISMATCH, audit_tolerances, generate_table
+from tests.solver.dense_tolerances import TOLERANCE_MISMATCH, audit_tolerances, generate_table
 
 ROW_COUNT = 100_000
 

@@ -9,7 +9,6 @@ from scipy import sparse
 
 from benchmarks.matrices import convert_to_csr
 from dualgap.rows.decay import Decay
-from dualgap.rows.matrices import create_rows
 from dualgap.rows.packed.arrays import copy_with_checksum
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, assemble_dictionary, create_dictionary
 from dualgap.rows.packed.layout import HEADER_SIZE
@@ -28,26 +27,7 @@ from dualgap.solver.local.block_table import (
 from dualgap.solver.local.chunks import Visits, check_chunk, create_chunk, shuffle_chunk
 from dualgap.solver.local.decoder import decode_chunk, list_uncoded_items
 from tests.rows.sections import read_offsets
-
-FEATURE_COUNT = 20_000
-
-
-def generate_rows(seed, row_count, row_length=30):
-    """Features 0 to 3 are in most rows. Their values, and some others, are not 1."""
-    random = np.random.default_rng(seed)
-    lengths = random.poisson(row_length * random.choice([0, 1, 1, 4], row_count))
-    rows = np.r_[np.arange(row_count).repeat(lengths), np.arange(row_count).repeat(4)]
-    columns = (FEATURE_COUNT ** random.random(lengths.sum())).astype(int) - 1
-    columns = np.r_[columns, np.tile(np.arange(4), row_count)]
-    matrix = sparse.csr_array((np.ones(len(rows)), (rows, columns)), (row_count, FEATURE_COUNT))
-    choices = [1.0, 0.0, 2.5, random.normal(size=matrix.nnz), random.random(matrix.nnz, "f4")]
-    is_valued = (matrix.indices < 4) | (random.random(matrix.nnz) < 0.05)
-    matrix.data = np.choose(is_valued * random.integers(0, 5, matrix.nnz), choices)
-    matrix.eliminate_zeros()
-    labels, weights = random.normal(size=row_count), random.choice([1, 0.3], row_count)
-    return dataclasses.replace(
-        create_rows(matrix, labels, weights), base_margins=random.choice([0, -0.1], row_count)
-    )
+from tests.solver.decoder_rows import FEATURE_COUNT, generate_rows
 
 
 def read_chunks(table, visits, private_features, selection, shuffle_seed=0):

@@ -9,9 +9,9 @@ from dualgap.solver.local import feature_space, pass_runner, ranked_copies
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock, pack_rows
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.ranked_copies import create_ranked_copies
+from tests.solver.decoder_rows import generate_rows
 from tests.solver.oracles import Reference
 from tests.solver.random_jobs import Job, create_data
-from tests.solver.test_decoder import generate_rows
 
 
 @pytest.fixture

@@ -1,5 +1,4 @@
 import asyncio
-import random
 from collections import Counter
 from types import SimpleNamespace
 
@@ -20,10 +19,7 @@ from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
-
-
-def create_content(size, seed=0):
-    return random.Random(seed).randbytes(size)
+from tests.storage.support import create_content
 
 
 def create_range(content, offset, length):

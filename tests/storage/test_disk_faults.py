@@ -17,39 +17,23 @@ from dualgap.storage.record_files import read_record_file, write_record_file
 from dualgap.transport.calls import Access
 from tests.simulation.disk import File
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
-from tests.storage.test_blobs import create_content
-from tests.storage.test_maintenance import DIGESTS, put_contents, put_on_all_servers
-from tests.storage.test_pack_store import assert_blobs_stored, create_blob, open_store
-
-FIRST_PACK, SECOND_PACK = "000000000000.pack", "000000000001.pack"
-
-
-@contextlib.contextmanager
-def inject_errors(
-    disk, method_name, is_failing=lambda *_: True, error_number=errno.EIO, suffix=".pack"
-):
-    method = getattr(disk, method_name)
-
-    def call_method(*arguments):
-        if arguments[0].endswith(suffix) and is_failing(*arguments):
-            raise OSError(error_number, "injected error")
-        return method(*arguments)
-
-    setattr(disk, method_name, call_method)
-    try:
-        yield
-    finally:
-        delattr(disk, method_name)
+from tests.storage.support import (
+    DIGESTS,
+    FIRST_PACK,
+    SECOND_PACK,
+    assert_blobs_stored,
+    create_blob,
+    create_content,
+    create_single_server,
+    inject_errors,
+    open_store,
+    put_contents,
+    put_on_all_servers,
+)
 
 
 def contains_bytes(disk, content):
     return any(content in file.content for file in disk.files.values())
-
-
-async def create_single_server(content):
-    cluster = MemoryCluster(1, 1)
-    client = cluster.create_client()
-    return cluster, client, await client.put_blob(content, 1, 5.0)
 
 
 @use_virtual_time

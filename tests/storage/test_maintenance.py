@@ -8,26 +8,12 @@ from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
 from dualgap.storage.placement import rank_servers
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
-
-CONTENTS = [b"content-%03d" % index for index in range(40)]
-DIGESTS = [compute_digest(content) for content in CONTENTS]
-
-
-async def put_contents(client):
-    await asyncio.gather(*(client.put_blob(content, 1, 5.0) for content in CONTENTS))
-    await asyncio.sleep(0.1)
+from tests.storage.support import CONTENTS, DIGESTS, put_contents, put_on_all_servers
 
 
 async def assert_contents_readable(cluster):
     client = cluster.create_client()
     assert [await client.get_blob(digest, 5.0) for digest in DIGESTS] == CONTENTS
-
-
-async def put_on_all_servers(cluster, content):
-    digest = compute_digest(content)
-    for address in cluster.servers:
-        await cluster.call(address, PutBlob(digest, 1, False, memoryview(content)), 5.0)
-    return digest
 
 
 @use_virtual_time

@@ -1,28 +1,12 @@
 import asyncio
 import copy
-import random
 
 import pytest
 
-from dualgap.storage.digests import compute_digest
 from dualgap.storage.disk import FileDisk
-from dualgap.storage.pack_store import SHARED_PACK_SIZE, PackStore, SequencedBlob
+from dualgap.storage.pack_store import SHARED_PACK_SIZE
 from tests.storage.fakes import MemoryDisk, use_virtual_time
-
-
-def create_blob(seed, size=100, write_sequence=1):
-    content = random.Random(seed).randbytes(size)
-    return SequencedBlob(compute_digest(content), write_sequence, content)
-
-
-def open_store(disk):
-    store = PackStore(disk)
-    store.load_index()
-    return store
-
-
-async def assert_blobs_stored(disk, blobs):
-    assert sorted(await open_store(disk).read_blobs(blob.digest for blob in blobs)) == sorted(blobs)
+from tests.storage.support import assert_blobs_stored, create_blob, open_store
 
 
 def test_blobs_survive_reopening_a_directory(tmp_path):

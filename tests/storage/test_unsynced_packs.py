@@ -15,13 +15,15 @@ from dualgap.storage.pack_store import LARGE_WRITE_SIZE
 from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.disk import File
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
-from tests.storage.test_disk_faults import (
+from tests.storage.support import (
     FIRST_PACK,
     SECOND_PACK,
+    assert_blobs_stored,
+    create_blob,
     create_single_server,
     inject_errors,
+    open_store,
 )
-from tests.storage.test_pack_store import assert_blobs_stored, create_blob, open_store
 
 
 @pytest.mark.parametrize("is_torn", [False, True])

@@ -8,7 +8,7 @@ from dualgap.model.sparse_weights import WeightBuilder, convert_dense_array
 from dualgap.model.weight_parts import decode_part, encode_part, override_weights
 from dualgap.storage.weight_changes import apply_changes, convert_stored_part, encode_changes
 from dualgap.storage.weights import decode_weight_part, encode_weight_part
-from tests.model.test_sparse_weights import create_dense_weights
+from tests.model.support import create_dense_weights
 
 NO_OVERRIDES = np.zeros(0, np.int64), np.zeros(0)
 FEATURE_COUNT = 41_000

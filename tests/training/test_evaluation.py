@@ -1,17 +1,10 @@
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from dualgap.errors import NotCertifiedError
-from dualgap.model.objective import Objective
-from dualgap.rows.matrices import create_rows
-from dualgap.rows.summary import summarize_rows
 from dualgap.solver.certificate.row_sums import SUM_COUNT
-from dualgap.solver.parameters import ColumnSummary
-from dualgap.solver.problem import create_problem
-from dualgap.solver.steps import create_solver_state
-from dualgap.training.evaluation import Evaluation
 from tests.protocol.builders import BASE, create_report
+from tests.training.support import create_evaluation
 
 # The base and block values of each report, the expected sum, and the expected missing blocks.
 CASES = {
@@ -23,15 +16,6 @@ CASES = {
     "block_of_two_owners": ([(BASE, {0: 1, 1: 10}), (BASE, {1: 10, 2: 100})], 11, {2}),
     "other_manifest": ([(BASE, {0: 1}), ("other", {0: 5, 1: 10, 2: 100})], 1, {1, 2}),
 }
-
-
-def create_evaluation(penalty=0.0):
-    summary = summarize_rows(create_rows(np.ones((7, 1)), np.arange(7) % 2))
-    problem = create_problem(
-        Objective("logistic", 0.0, 0.1, False), "anchored", 1e-4, summary, 1, 1
-    )
-    state = replace(create_solver_state(problem), sparse_summary=ColumnSummary(penalty))
-    return Evaluation(BASE, problem, state, 3)
 
 
 @pytest.mark.parametrize("case_name", CASES)

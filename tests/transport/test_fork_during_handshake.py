@@ -9,7 +9,7 @@ import pytest
 from dualgap.cluster.certificates import create_certificates
 from dualgap.transport.calls import Access
 from dualgap.transport.tls import load_tls
-from tests.client.session.test_forked_processes import run_program
+from tests.client.session.programs import run_program
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 

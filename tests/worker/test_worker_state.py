@@ -32,15 +32,14 @@ from dualgap.solver.local import (
 )
 from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.steps import plan_step
-from dualgap.training.manifest import enumerate_blocks
 from dualgap.training.messages import PreloadBlocks
 from dualgap.transport import messages
 from dualgap.worker import job, open_blocks, row_store
 from tests.simulation import loop
-from tests.simulation.datasets import encode_partition
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario, generate_scenario
 from tests.simulation.violations import Violation
+from tests.worker.support import list_blocks
 
 STEPS = [
     (open_blocks, "pack_block"),
@@ -54,12 +53,6 @@ STEPS = [
     (model, "encode_changes"),
     (job, "encode_duals"),
 ]
-
-
-def list_blocks(*identities):
-    encoded = [encode_partition(identity) for identity in identities]
-    partitions = [item.partition for item in encoded]
-    return tuple(enumerate_blocks(partitions, [item.block_list for item in encoded]))
 
 
 def run_job(prepare_worker=None):

@@ -9,15 +9,7 @@ from dualgap import ReadOptions, predict_row, predict_table
 from dualgap.errors import InvalidInputError
 from dualgap.formats.readers import describe_source
 from dualgap.scoring.evaluation import evaluate_files
-from tests.files.test_directories import VECTOR_TYPE
-from tests.formats.comparison import create_model, write_file
-
-SPARSE_COLUMNS = {
-    "label": [0, 1, 1],
-    "click": [1, 0, 1],
-    "weight": [2.0, 3.0, 1.0],
-    "indices": [[1], [2], [2]],
-}
+from tests.formats.comparison import SPARSE_COLUMNS, VECTOR_TYPE, create_model, write_file
 
 
 @pytest.fixture

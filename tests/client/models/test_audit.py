@@ -12,12 +12,13 @@ from dualgap.cli.main import main
 from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, InvalidInputError, NotCertifiedError, UnavailableError
 from dualgap.operations import audit_tasks, block_groups
-from dualgap.protocol.api import GetVersion, OpenImport
+from dualgap.protocol.api import OpenImport
 from dualgap.rows.packed.reader import decode_block
 from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.shard.state import WEIGHTS_PART
 from dualgap.storage.weights import WeightIndex, decode_weight_part, encode_weight_part
 from dualgap.training.manifest import Manifest
+from tests.client.interception import substitute_version
 from tests.client.problems import create_problem
 
 MODEL = "audited"
@@ -52,17 +53,6 @@ def store_record(client, record):
     return client._run_coroutine(
         client._connection.blobs.put_record(record, write_sequence, TIMEOUT)
     )
-
-
-def substitute_version(monkeypatch, version):
-    send_read = Connection.send_read
-
-    async def send_or_substitute(connection, request, *arguments):
-        if isinstance(request, GetVersion):
-            return version
-        return await send_read(connection, request, *arguments)
-
-    monkeypatch.setattr(Connection, "send_read", send_or_substitute)
 
 
 def run_failing_audit(cluster, on_workers, capsys):

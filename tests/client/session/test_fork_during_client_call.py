@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.client.session.test_forked_processes import run_program
+from tests.client.session.programs import run_program
 
 PROGRAM = """
 import numpy as np

@@ -4,10 +4,10 @@ import asyncio
 
 from dualgap.runtime.concurrency import get_loop_time, start_shared_task
 from dualgap.training.messages import PreloadBlocks
-from tests.coordinator.jobs.test_failing_workers import run_job
+from tests.coordinator.jobs.support import run_job
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
-from tests.worker.test_worker_state import list_blocks
+from tests.worker.support import list_blocks
 
 
 def test_job_does_not_wait_for_a_preload_from_a_paused_server():

@@ -15,8 +15,8 @@ from dualgap.scheduling.job_slots import JobSlots
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.worker.job import WorkerJob
 from dualgap.worker.row_store import RowStore
-from tests.coordinator.jobs.test_memory_limits import ENDLESS, SmallCluster, count_row_bytes
-from tests.coordinator.state.test_commit_durability import drop_messages
+from tests.coordinator.jobs.support import ENDLESS, SmallCluster, count_row_bytes
+from tests.coordinator.support import drop_messages
 from tests.simulation.history import History
 from tests.simulation.runner import wait_until
 

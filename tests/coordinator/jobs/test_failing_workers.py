@@ -5,26 +5,9 @@ import asyncio
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import InternalError, UnavailableError
 from dualgap.protocol import api
-from dualgap.protocol.records import JobOptions
 from dualgap.worker.job import WorkerJob
-from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import Scenario
-
-
-def create_simulation():
-    partitions = ("p2", "large")
-    return Simulation(
-        Scenario(0, worker_count=4, activities=(), initial_partitions=partitions, read_seconds=50.0)
-    )
-
-
-async def run_job(simulation, job_id, **options):
-    states = simulation.history.states
-    await wait_until(lambda: states[-1].datasets)
-    request = api.SubmitJob(JobOptions(job_id, "model", ("window",), **options))
-    await simulation.client.send_change(request)
-    await wait_until(lambda: not states[-1].find_job(job_id).is_active)
-    assert states[-1].find_job(job_id).state == "certified"
+from tests.coordinator.jobs.support import create_simulation, run_job
+from tests.simulation.runner import wait_until
 
 
 def test_worker_whose_loads_fail_is_evicted(monkeypatch):

@@ -7,7 +7,7 @@ import pytest
 from dualgap.node.context import NodeContext
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from tests.coordinator.jobs.test_memory_limits import ENDLESS
+from tests.coordinator.jobs.support import ENDLESS
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 

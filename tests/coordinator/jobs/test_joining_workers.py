@@ -7,31 +7,15 @@ import pytest
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.node.context import NodeContext
 from dualgap.protocol import api
-from dualgap.protocol.records import JobOptions
 from dualgap.training.manifest import Manifest
 from dualgap.training.memory import estimate_dual_bytes
 from dualgap.training.messages import LoadBlocks, PreloadBlocks
+from tests.coordinator.jobs.joining_workers import create_simulation, run_job
 from tests.simulation.datasets import encode_partition
-from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import Scenario
+from tests.simulation.runner import wait_until
 
 WORKER_COUNT = 5
 LOAD_SECONDS = 2.0
-
-
-def create_simulation(worker_count):
-    options = {"activities": (), "initial_partitions": ("large",), "read_seconds": 50.0}
-    return Simulation(Scenario(0, worker_count=worker_count, **options))
-
-
-async def run_job(simulation, name, is_finished=lambda job: job.state == "certified", **options):
-    states = simulation.history.states
-    await wait_until(lambda: states[-1].datasets)
-    await simulation.client.send_change(
-        api.SubmitJob(JobOptions(name, name, ("window",), **options))
-    )
-    await wait_until(lambda: is_finished(states[-1].find_job(name)))
-    return states[-1].find_job(name)
 
 
 def test_job_fetches_no_block_of_a_preloaded_partition():

@@ -8,61 +8,16 @@ import pytest
 from dualgap.coordinator.jobs import model_selection
 from dualgap.coordinator.jobs.worker_pool import MAX_PERMANENT_ERRORS
 from dualgap.errors import InternalError, InvalidInputError
-from dualgap.node.context import NodeContext
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from dualgap.training.memory import SERVER_BYTES_PER_COLUMN, estimate_dual_bytes
+from dualgap.training.memory import SERVER_BYTES_PER_COLUMN
 from dualgap.worker.job import WorkerJob
-from tests.coordinator.state.test_commit_durability import (
-    commit_partition,
-    run_steps,
-    stage_partition,
-)
+from tests.coordinator.jobs.support import ENDLESS, SmallCluster, count_row_bytes
+from tests.coordinator.support import commit_partition, run_steps, stage_partition
 from tests.simulation.cluster import DownloadModel
-from tests.simulation.datasets import MAX_FEATURE_COUNT, encode_partition
+from tests.simulation.datasets import MAX_FEATURE_COUNT
 from tests.simulation.history import History
-from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import Scenario
-
-ENDLESS = {"method": "cocoa+", "loss": "hinge", "l2": 1e-9, "gap": 1e-9, "max_rounds": 10**6}
-
-
-def count_row_bytes(*identities):
-    summaries = [encode_partition(identity).partition.summary for identity in identities]
-    return sum(estimate_dual_bytes(item.row_count) for item in summaries)
-
-
-class SmallCluster:
-    """memory_sizes has the bytes of each node that starts from now on, by role."""
-
-    def __init__(self, monkeypatch, memory_sizes, initial_partitions=("large",), **options):
-        def create_context(node_id, **fields):
-            byte_count = int(memory_sizes.get(node_id.partition("-")[0], 2**30))
-            return NodeContext(node_id=node_id, memory_byte_count=byte_count, **fields)
-
-        monkeypatch.setattr("tests.simulation.cluster.NodeContext", create_context)
-        options |= {"initial_partitions": initial_partitions, "latency_seconds": 0.02}
-        self.simulation = Simulation(Scenario(0, activities=(), read_seconds=50.0, **options))
-        self.list_machines = self.simulation.cluster.list_machines
-        self.send_change = self.simulation.client.send_change
-
-    def get_job(self):
-        return self.simulation.history.states[-1].jobs[-1]
-
-    async def submit_job(self, job_id, model="model", **options):
-        await wait_until(lambda: self.simulation.history.states[-1].datasets)
-        await asyncio.sleep(2)  # The leader registers the workers.
-        job = await self.send_change(
-            api.SubmitJob(JobOptions(job_id, model, ("window",), **options))
-        )
-        assert job.is_active
-
-    async def wait_for_rounds(self, count=3):
-        count += self.get_job().round_count
-        await wait_until(lambda: self.get_job().round_count >= count)
-
-    async def wait_for_state(self, state):
-        await wait_until(lambda: self.get_job().state == state)
+from tests.simulation.runner import wait_until
 
 
 def test_job_waits_for_workers_that_restart_late(monkeypatch):

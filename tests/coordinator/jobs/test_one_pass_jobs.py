@@ -17,7 +17,7 @@ from dualgap.training.evaluation import Evaluation
 from dualgap.training.manifest import Manifest
 from dualgap.training.messages import RunAttempt, RunTask
 from dualgap.worker.attempt_control import AttemptControl
-from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
+from tests.coordinator.jobs.experiments import WORKER_COUNT, Experiment
 from tests.simulation.backups import disable_backup_passes
 from tests.simulation.runner import wait_until
 from tests.simulation.violations import Violation

@@ -6,7 +6,7 @@ import pytest
 
 from dualgap.errors import UnavailableError
 from dualgap.scheduling import throughput
-from tests.coordinator.jobs.test_failing_workers import create_simulation, run_job
+from tests.coordinator.jobs.support import create_simulation, run_job
 from tests.simulation.network import MemoryNetwork
 from tests.simulation.runner import wait_until
 

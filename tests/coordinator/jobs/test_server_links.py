@@ -9,7 +9,7 @@ from dualgap.coordinator.jobs.server_links import select_cut_off_nodes
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.runtime.concurrency import get_loop_time
-from tests.coordinator.jobs.test_failing_workers import run_job
+from tests.coordinator.jobs.support import run_job
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 

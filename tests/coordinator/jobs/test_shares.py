@@ -12,8 +12,8 @@ from dualgap.protocol.records import JobOptions
 from dualgap.scheduling.timing import SECONDS_PER_COST
 from dualgap.training.messages import CacheBlocks, LoadBlocks, RunAttempt
 from dualgap.worker.node import HANDOVER_TIMEOUT
-from tests.coordinator.jobs.test_memory_limits import ENDLESS
-from tests.coordinator.jobs.test_stragglers import WORKER_COUNT, Experiment
+from tests.coordinator.jobs.experiments import WORKER_COUNT, Experiment
+from tests.coordinator.jobs.support import ENDLESS
 from tests.simulation.network import LOST, MemoryNetwork
 from tests.simulation.runner import wait_until
 from tests.simulation.workload import Workload

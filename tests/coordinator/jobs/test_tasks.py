@@ -14,7 +14,7 @@ from dualgap.protocol.records import JobOptions
 from dualgap.training.attempt import Attempt
 from dualgap.training.messages import ResendUpdate, RunAttempt, RunTask, WorkerResult
 from dualgap.worker.row_store import RowStore
-from tests.coordinator.jobs.test_stragglers import CONSTANTS, WORKER_COUNT, Experiment
+from tests.coordinator.jobs.experiments import CONSTANTS, WORKER_COUNT, Experiment
 from tests.simulation.backups import BACKUP_CONSTANTS
 from tests.simulation.loop import ProcessLoop
 from tests.simulation.network import LOST

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
 from dualgap.protocol.records import FilePath
-from tests.coordinator.state.test_node_registry import list_absent_nodes, restart_leader
-from tests.coordinator.state.test_node_registry import simulation as simulation
+from tests.coordinator.state.absent_nodes import list_absent_nodes, restart_leader
+from tests.coordinator.state.absent_nodes import simulation as simulation
 from tests.simulation.runner import wait_until
 
 

@@ -9,7 +9,7 @@ import pytest
 from dualgap.protocol import api
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.maintenance import _MaintenancePass
-from tests.coordinator.state.test_commit_durability import (
+from tests.coordinator.support import (
     SEGMENT,
     commit_partition,
     create_simulation,

@@ -8,38 +8,19 @@ from dualgap.consensus.witness_record_file import SLOT_NAMES, WitnessRecordFile
 from dualgap.coordinator.state import node_registry
 from dualgap.errors import LostRecordError, UnavailableError
 from dualgap.protocol import api
-from dualgap.protocol.records import JobOptions
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs, PutBlob, ReplicateBlobs
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.weights import WeightIndex
-from tests.consensus.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
-from tests.coordinator.state.test_commit_durability import create_simulation, run_steps
+from tests.consensus.cluster_operator import Operator, copy_disks, erase_disks, restore_disks
+from tests.coordinator.support import create_simulation, remove_blob, run_steps, train_model
 from tests.simulation.cluster import Machine
 from tests.simulation.network import LOST
-from tests.simulation.runner import wait_until
-from tests.storage.test_disk_faults import inject_errors
+from tests.storage.support import inject_errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 PUT_REQUEST = PutBlob(compute_digest(b"content"), 1000, False, memoryview(b"content"))
-
-
-async def train_model(simulation):
-    """Return the root once the job is archived. The simulator then tolerates lost blobs."""
-    history = simulation.history
-    await simulation.client.send_change(
-        api.SubmitJob(JobOptions("job", "model", ("window",), gap=0.1))
-    )
-    await wait_until(lambda: history.states[-1].root.job_archive)
-    await asyncio.sleep(5.0)
-    history.replicas.check_durability = history._check_jobs = lambda *_: None
-    return history.states[-1].root
-
-
-def remove_blob(servers, digest):
-    for server in servers:
-        server.node._blob_service._store.remove_blob(digest)
 
 
 @pytest.mark.parametrize("is_index_lost", [False, True])

@@ -6,14 +6,11 @@ import pytest
 
 from dualgap.errors import LostRecordError
 from dualgap.protocol import api
+from tests.coordinator.support import ScenarioFinished
 from tests.simulation.datasets import encode_partition
 from tests.simulation.replicas import get_index_entries
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
-
-
-class ScenarioFinished(Exception):
-    """Ends a scenario before the simulator requires every blob to be replicated."""
 
 
 def test_lost_record_does_not_stop_the_repair_of_other_blobs():

@@ -8,40 +8,20 @@ from dualgap.coordinator.maintenance.garbage_collector import GRACE_SECONDS
 from dualgap.protocol import api
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
+from tests.coordinator.support import (
+    count_under_replicated,
+    create_idle_simulation,
+    erase_server,
+    kill_server,
+    wait_for_repair,
+)
 from tests.simulation.datasets import encode_partition
 from tests.simulation.metadata import METADATA_ADDRESS
 from tests.simulation.network import LOST
-from tests.simulation.runner import POLL_SECONDS, Simulation
-from tests.simulation.scenario import Scenario
-
-
-async def count_under_replicated(simulation):
-    return (await simulation.client.send_request(api.GetStatus())).under_replicated_blob_count
-
-
-async def wait_for_repair(simulation):
-    while await count_under_replicated(simulation) != 0:
-        await asyncio.sleep(POLL_SECONDS)
-
-
-def kill_server(machine):
-    machine.begin_outage(loses_power=False)
 
 
 def cut_power(machine):
     machine.begin_outage(loses_power=True)
-
-
-def erase_server(machine):
-    kill_server(machine)
-    for disk in machine.disks:
-        disk.restore_snapshot({})
-
-
-def create_idle_simulation(server_count=3):
-    scenario = Scenario(0, server_count=server_count, activities=(), read_seconds=1000.0)
-    simulation = Simulation(scenario)
-    return simulation, simulation.cluster.list_machines("server")
 
 
 @pytest.mark.parametrize("stop_server", [kill_server, cut_power, erase_server])

@@ -9,9 +9,8 @@ from msgspec.structs import replace
 from dualgap.errors import LostRecordError, UnavailableError
 from dualgap.protocol import api
 from dualgap.storage.blob_messages import VerifyBlob
-from tests.coordinator.maintenance.test_loss_remedies import remove_blob, train_model
-from tests.coordinator.state.test_commit_durability import create_simulation, run_steps
-from tests.storage.test_disk_faults import inject_errors
+from tests.coordinator.support import create_simulation, remove_blob, run_steps, train_model
+from tests.storage.support import inject_errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 

@@ -15,61 +15,27 @@ from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import PutBlob
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
 from dualgap.storage.digests import compute_digest
-from dualgap.storage.placement import ServerSet, rank_servers
-from tests.coordinator.maintenance.test_repair import ScenarioFinished
-from tests.coordinator.maintenance.test_replication_status import erase_server, wait_for_repair
-from tests.simulation.datasets import encode_partition
-from tests.simulation.network import LOST
+from dualgap.storage.placement import rank_servers
+from tests.coordinator.support import (
+    ENCODED,
+    SEGMENT,
+    commit_partition,
+    create_simulation,
+    drop_messages,
+    erase_server,
+    run_steps,
+    stage_partition,
+    wait_for_repair,
+)
 from tests.simulation.replicas import get_index_entries
-from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import EAGER_COLLECTION, Scenario
-from tests.storage.test_disk_faults import inject_errors
-
-ENCODED = encode_partition("p2")
-SEGMENT = compute_digest(ENCODED.segment)
-
-
-def create_simulation(**options):
-    simulation = Simulation(Scenario(0, activities=(), read_seconds=1000.0, **options))
-    return simulation, simulation.client, simulation.cluster.list_machines("server")
-
-
-def run_steps(simulation, steps):
-    """Run steps after the initial import, without the final checks, which need every server."""
-
-    async def run_until_finished():
-        await wait_until(lambda: simulation.history.states[-1].datasets)
-        await asyncio.sleep(3.0)
-        await steps()
-        raise ScenarioFinished
-
-    with pytest.raises(ScenarioFinished):
-        simulation.run_scenario(run_until_finished)
-
-
-async def stage_partition(client, lease, servers):
-    """Write the partition to servers only, as a client that knows of no drain."""
-    blobs, node_ids = BlobClient(client.network), [server.node_id for server in servers]
-    selected = tuple(item for item in lease.server_set.servers if item.node_id in node_ids)
-    blobs.server_set = ServerSet(selected, lease.server_set.replica_count)
-    await ENCODED.write_blobs(blobs, lease.write_sequence, 1.0)
-    await asyncio.sleep(0.1)
-
-
-async def commit_partition(client, lease):
-    request = api.AddPartitions(
-        "new", FeatureSpecification(), (ENCODED.partition,), lease.write_sequence
-    )
-    assert await client.send_change(request, is_repeated=False) is None
+from tests.simulation.runner import wait_until
+from tests.simulation.scenario import EAGER_COLLECTION
+from tests.storage.support import inject_errors
 
 
 async def drain_servers(client, servers):
     for server in servers:
         await client.send_change(api.DrainNode(server.node_id))
-
-
-def drop_messages(simulation, name):
-    simulation.cluster.bus.rules.append(lambda *message: LOST if message[2] == name else 0.0)
 
 
 @pytest.mark.parametrize(

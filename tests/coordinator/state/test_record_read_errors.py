@@ -8,9 +8,8 @@ import pytest
 from dualgap.protocol import api
 from dualgap.protocol.records import JobArchive
 from dualgap.runtime.tasks import TaskCache
-from tests.coordinator.maintenance.test_loss_remedies import train_model
-from tests.coordinator.state.test_commit_durability import create_simulation, run_steps
-from tests.storage.test_disk_faults import inject_errors
+from tests.coordinator.support import create_simulation, run_steps, train_model
+from tests.storage.support import inject_errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
