@@ -204,8 +204,8 @@ def _is_outage(path: Location, error: OSError) -> bool:
 
 
 @contextlib.contextmanager
-def translate_errors(path: Location) -> Iterator[None]:
-    """Raise InvalidInputError with path for every error of reading or decoding it.
+def translate_errors(path: Location, action: str = "read") -> Iterator[None]:
+    """Raise InvalidInputError with path for every error of that action or of decoding.
 
     An outage of an object store raises UnavailableError instead.
     """
@@ -217,7 +217,7 @@ def translate_errors(path: Location) -> Iterator[None]:
         raise InvalidInputError(f"{path}: {error}") from error
     except OSError as error:
         raise (UnavailableError if _is_outage(path, error) else InvalidInputError)(
-            f"{error.filename or path}: cannot read: {error.strerror or error}"
+            f"{error.filename or path}: cannot {action}: {error.strerror or error}"
         ) from error
     except (
         ValueError,  # Includes pyarrow.ArrowInvalid.
@@ -232,4 +232,4 @@ def translate_errors(path: Location) -> Iterator[None]:
         if type(error).__name__ != "ArrowException":  # pyarrow is slow to import.
             raise
         # GCS reports an untrusted certificate with this base class.
-        raise InvalidInputError(f"{path}: cannot read: {error}") from error
+        raise InvalidInputError(f"{path}: cannot {action}: {error}") from error

@@ -140,6 +140,20 @@ class RemotePath:
             raise UnavailableError(f"{self}: cannot read: the download failed temporarily")
         return file
 
+    def read_bytes(self) -> bytes:
+        with self.open("rb") as stream:
+            return stream.read()
+
+    def write_bytes(self, content: bytes | memoryview) -> None:
+        """Unlike open_output, this can leave a truncated object."""
+        file_system, path = self._locate()
+        with file_system.open_output_stream(path, compression=None) as stream:
+            stream.write(content)
+
+    def unlink(self) -> None:
+        file_system, path = self._locate()
+        file_system.delete_file(path)
+
     @contextlib.contextmanager
     def open_output(self) -> Iterator[Any]:
         """Yield a stream whose content replaces this object on success.
