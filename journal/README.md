@@ -136,6 +136,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [scale.md](scale.md) | Hundreds of machines, with the solver of 0.1.0 | Record |
 | [worker-load.md](worker-load.md) | One worker's load on the row engine, and the ranked bottlenecks of a refresh | Current |
 | [target-size.md](target-size.md) | The main job at the target size: each step beside its limit, its tail, and what the machines did | Current |
+| [brief-size.md](brief-size.md) | The brief's size on 16 workers, with three losses | Current |
 | [proxy-baselines.md](proxy-baselines.md) | The baselines of the two one-machine proxies, and how faults are scheduled | Current |
 | [raw-log-generator.md](raw-log-generator.md) | Raw hourly logs, and the benchmark of the main job | Current |
 | [performance-0.1.0.md](performance-0.1.0.md) | Performance of 0.1.0 | Record |
