@@ -110,12 +110,12 @@ class WorkerDisks:
         shutil.rmtree(self / node_id, ignore_errors=True)
         (self / node_id / "logs").mkdir(parents=True)
 
-    def start_worker(self, node_id, disk=None, address=None):
+    def start_worker(self, node_id, disk=None, address=None, uri=None):
         address = address or f"127.0.0.1:{self._reservations.reserve_unused_port()}"
         options = {
             "--node-id": node_id,
             "--data-directory": self / f"data-{node_id}",
-            "--import-directory": self / (disk or node_id),
+            "--import-directory": uri or self / (disk or node_id),
             "--listen": address,
             "--metadata-endpoints": format_sqlite_endpoint(self.cluster.directory),
         }

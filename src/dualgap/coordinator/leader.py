@@ -265,4 +265,5 @@ class Leader:
             block_count=sum(len(pool.scheduler.owned_blocks.get(node_id, ())) for pool in pools),
             is_slow=any(pool.shares.get(node_id, 1.0) < SLOW_SHARE for pool in pools),
             is_writable=member.load.is_writable,
+            import_uri_digest=identity.import_uri_digest,
         )

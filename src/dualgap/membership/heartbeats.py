@@ -13,7 +13,10 @@ MIN_HEARTBEAT_SECONDS = 0.15
 
 
 class NodeIdentity(msgspec.Struct, frozen=True):
-    """Also stored as a registration, in which releases up to 0.3.0 omit protocol_version."""
+    """Also stored as a registration, in which releases up to 0.3.0 omit protocol_version.
+
+    import_uri_digest is empty unless the import directory is a URI, which may contain a token.
+    """
 
     node_id: str
     role: Role
@@ -25,6 +28,7 @@ class NodeIdentity(msgspec.Struct, frozen=True):
     protocol_version: int = 0
     disk_byte_count: int | None = None
     thread_count: int = 1
+    import_uri_digest: str = ""
 
 
 class GetIdentity(Request[NodeIdentity], frozen=True):

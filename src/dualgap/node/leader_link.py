@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
+from hashlib import sha256
 from typing import TypeVar
 
 import msgspec
@@ -22,6 +23,7 @@ from dualgap.errors import (
     ProtocolVersionError,
     UnavailableError,
 )
+from dualgap.files.locations import URI
 from dualgap.membership.heartbeats import (
     MIN_HEARTBEAT_SECONDS,
     AnnounceLeader,
@@ -97,6 +99,8 @@ class LeaderLink:
         disks: ServerDisks | None = None,
         get_block_keys: Callable[[], bytes] = bytes,
     ) -> None:
+        directory = context.import_directory if role == "worker" else None
+        uri = URI.fullmatch(directory or "")
         self.identity = NodeIdentity(
             context.node_id,
             role,
@@ -104,9 +108,10 @@ class LeaderLink:
             context.zone,
             context.incarnation,
             context.memory_byte_count,
-            has_import_directory=role == "worker" and context.import_directory is not None,
+            has_import_directory=directory is not None,
             protocol_version=PROTOCOL_VERSION,
             thread_count=context.thread_count,
+            import_uri_digest=sha256(uri[0].encode()).hexdigest()[:16] if uri else "",
         )
         self.blobs = BlobClient(context.network)
         self._registration_key = get_registration_key(role, context.node_id)

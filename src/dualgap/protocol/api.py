@@ -64,6 +64,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """block_count is the number of the running jobs' blocks that a worker owns and has loaded.
 
     A suspended node has failed recently and is given no work until its backoff ends.
+    Workers with the same nonempty import_uri_digest import from the same URI.
     """
 
     node_id: str
@@ -79,6 +80,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     block_count: int
     is_slow: bool = False
     is_writable: bool = True
+    import_uri_digest: str = ""
 
 
 class MetadataNodeStatus(msgspec.Struct, frozen=True):

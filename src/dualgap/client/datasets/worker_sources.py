@@ -215,8 +215,8 @@ async def _list_all_files(
             return await gather_results(map(list_files, workers))
         except UnavailableError as error:
             node_ids = {worker.node_id for worker in workers}
-            # A drained worker that has stopped is listed until its heartbeat expires.
-            if any(worker.is_draining for worker in workers):
+            # A worker that has stopped is listed until its heartbeat expires.
+            if any(worker.is_draining or worker.import_uri_digest for worker in workers):
                 workers = await _list_workers(connection)
             if node_ids <= {worker.node_id for worker in workers}:
                 raise UnavailableError(f"{error}; {ABSENT_WORKER_REMEDY}") from error
@@ -224,8 +224,13 @@ async def _list_all_files(
 
 async def _list_workers(connection: Connection) -> list[NodeStatus]:
     """Return the workers that must answer, because each could hold files that no other has."""
-    nodes = (node for node in (await connection.get_status()).nodes if node.role == "worker")
-    workers = [node for node in nodes if node.is_live or not node.is_draining]
+    nodes = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
+    listed_uris = {node.import_uri_digest for node in nodes if node.is_live} - {""}
+    workers = [
+        node
+        for node in nodes
+        if node.is_live or not (node.is_draining or node.import_uri_digest in listed_uris)
+    ]
     if not workers:
         raise UnavailableError("the cluster has no worker")
     for worker in workers:

@@ -1,0 +1,43 @@
+"""Workers that import from one URI have no files of their own, so a preempted one is not needed."""
+
+import pytest
+from msgspec.structs import replace
+
+from dualgap import Client
+from dualgap.client.session.connection import Connection
+from dualgap.errors import UnavailableError
+from tests.files.object_stores import bucket as bucket
+from tests.ingest.support import NODE_IDS, format_rows, start_worker_disks
+
+
+@pytest.fixture
+def uri_workers(tmp_path, bucket, monkeypatch):
+    """The workers a and b import from one URI, and c from another."""
+    monkeypatch.setattr("os.environ", bucket.environment)
+    bucket.put_objects({"first/logs/hour-1": format_rows(5), "second/logs/hour-2": format_rows(7)})
+    with start_worker_disks(tmp_path) as disks:
+        for node_id, prefix in zip(NODE_IDS, ("first", "first", "second"), strict=True):
+            disks.stop_worker(node_id)
+            disks.start_worker(node_id, uri=f"s3://logs/ads/{prefix}{bucket.query}")
+        yield disks
+
+
+def test_absent_worker_is_needed_only_if_no_live_one_has_its_uri(uri_workers, monkeypatch):
+    async def get_stale_status(connection):
+        monkeypatch.setattr(Connection, "get_status", get_status)
+        return replace(await connection.get_status(), nodes=stale_nodes)
+
+    get_status, stale_nodes = Connection.get_status, uri_workers.client.get_status().nodes
+    assert "s3://" not in repr(stale_nodes)
+    uri_workers.stop_worker("a")
+    assert uri_workers.import_files() == [5, 7]
+
+    with Client(uri_workers.cluster.urls, retry_timeout=5) as client:
+        monkeypatch.setattr(Connection, "get_status", get_stale_status)
+        client.import_files("before-expiry", "logs", on_workers=True)
+        assert len(client.get_dataset("before-expiry").partitions) == 2
+
+        uri_workers.stop_worker("b")
+        with pytest.raises(UnavailableError, match="drain the worker"):
+            client.import_files("logs", "logs", on_workers=True, replace=True, missing="delete")
+    assert uri_workers.list_row_counts() == [5, 7]
