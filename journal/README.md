@@ -15,6 +15,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current, except for the payloads: feature-sets.md |
 | [exchange-formats.md](exchange-formats.md) | A design for shards, payloads, duals and certificates around the row engine | Built with changes, which its first table lists |
 | [shard-state.md](shard-state.md) | Format 5 of a shard's state, its roundings, its step and its placement | Current |
+| [audit-at-scale.md](audit-at-scale.md) | Why the audit on 16 workers did not end, and its pipeline | Current |
 | [feature-sets.md](feature-sets.md) | What a worker pulls and pushes: announced sets, differences and their encoding | Current |
 | [one-pass-certificate.md](one-pass-certificate.md) | Certifying a model with the duals of its pass, calibration without an evaluation, and the first Newton step | Current |
 | [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |

@@ -162,6 +162,8 @@ async def test_audit_gets_the_memory_of_the_ranked_copies(tmp_path, monkeypatch)
     store, blocks = await create_store(tmp_path, True, 1000)
     await store.load_rows(blocks)
     assert await store.run_solver(copy_blocks)
+    async with store._shared.suspend_copies(1000):
+        assert await store.run_solver(copy_blocks)
     async with store._shared.suspend_copies():
         assert not await store.run_solver(copy_blocks)
     assert await store.run_solver(copy_blocks)

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from dualgap.errors import FormatVersionError
 from dualgap.migrations.solver_state.five_parts import decode_five_parts
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
 from dualgap.solver.kernels.arrays import Floats, Integers
@@ -133,7 +134,11 @@ async def read_shard_weights(
 async def read_dense_weights(blobs: BlobClient, problem: Problem, index: WeightIndex) -> Floats:
     """The weights of a job's own dense features are in its index, so no part is read for them."""
     dense_features = problem.dense_features
-    parts = () if dict(index.extra_weights).keys() >= set(dense_features) else index.parts
+    missing = set(dense_features) - dict(index.extra_weights).keys()
+    parts = index.parts if missing else ()
+    if parts and index.stripe_bits:
+        shards = set(map(ShardLayout(len(parts), index.stripe_bits).find_shards, missing))
+        parts = tuple(parts[shard] for shard in sorted(shards))
     features, weights = await read_sparse_weights(
         blobs, index, parts, lambda features: np.isin(features, dense_features)
     )

@@ -5,8 +5,10 @@ total of those.
 """
 
 import asyncio
+import contextlib
+import logging
 import math
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
 from itertools import chain
 from typing import Any
@@ -35,9 +37,15 @@ from dualgap.operations.block_groups import (
 )
 from dualgap.operations.worker_operations import AuditSplit, SumLosses
 from dualgap.protocol.records import Dataset
-from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
+from dualgap.runtime.concurrency import (
+    gather_results,
+    get_loop_time,
+    map_concurrently,
+    run_blocking,
+)
+from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.runtime.retries import retry_unavailable
-from dualgap.runtime.tasks import TaskCache
+from dualgap.runtime.tasks import TaskCache, TaskSet
 from dualgap.solver.certificate.audit import (
     RowAudit,
     RowAuditor,
@@ -46,16 +54,26 @@ from dualgap.solver.certificate.audit import (
     create_starting_shard,
 )
 from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.block_table import BlockSelection, PackedBlock
+from dualgap.solver.problem import Problem
+from dualgap.solver.shard.state import ShardState
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.stored_blocks import verify_afterwards
 from dualgap.training.manifest import Block, Manifest, Plan, create_weight_index, select_block
+from dualgap.training.memory import WORKER_BYTES_PER_COLUMN, estimate_dual_bytes
+
+logger = logging.getLogger(__name__)
+Batch = tuple[list[PackedBlock], list[BlockSelection], list[Duals]]
+ReadUpdate = Callable[[], Awaitable[Buffer]]
+# Makes room for a number of bytes while its context lasts.
+ReserveMemory = Callable[[int], contextlib.AbstractAsyncContextManager[object]]
 
 # Each batch of blocks moves the sums of all features, so it is about as large as those.
 MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN = 2**26, 64
-# A shard waits for its transfers and for the slowest split.
-MIN_CONCURRENT_SHARD_COUNT = 4
+# Four of the largest shards take 3 GB, and their transfers fill a link.
+CONCURRENT_SHARD_COUNT, CONCURRENT_UPDATE_COUNT = 4, 4
 
 
 def list_owners(manifest: Manifest) -> list[str]:
@@ -64,18 +82,22 @@ def list_owners(manifest: Manifest) -> list[str]:
 
 
 class AuditTasks:
+    """A split reads its first batch while the previous one scans, and only one has its sums."""
+
     def __init__(
         self,
         blobs: BlobClient,
         rows: BlockSource,
         models: ModelCache,
         thread_count: int,
+        reserve_memory: ReserveMemory = contextlib.nullcontext,
     ) -> None:
         self._blobs, self._rows, self._thread_count = blobs, rows, thread_count
-        self._models = models
-        self._shard_slots = asyncio.Semaphore(max(MIN_CONCURRENT_SHARD_COUNT, thread_count))
+        self._models, self._reserve_memory = models, reserve_memory
+        self._shard_slots = asyncio.Semaphore(CONCURRENT_SHARD_COUNT)
+        self._read_lock, self._scan_lock = asyncio.Lock(), asyncio.Lock()
         # Every shard needs both records, which are large and have only three replicas.
-        self._manifests = TaskCache[Digest, tuple[Manifest, Plan]](1)
+        self._manifests = TaskCache[Digest, tuple[Manifest, Plan]](2)
 
     async def sum_losses(self, request: SumLosses) -> float:
         blobs = self._blobs
@@ -96,67 +118,113 @@ class AuditTasks:
 
     async def audit_split(self, request: AuditSplit) -> tuple[RowAudit, list[bytes]]:
         """Also return an update for each shard."""
-        manifest, plan = await self._read_manifest(request.manifest)
+        timer, threads = PhaseTimer(get_loop_time), Threads(self._thread_count)
+        async with contextlib.AsyncExitStack() as stack:
+            async with self._read_lock:
+                timer.end_phase("audit_read_wait")
+                manifest, plan = await self._read_manifest(request.manifest)
+                blocks, read_batch = await self._open_split(request, manifest, plan, threads)
+                problem, index = plan.problem, create_weight_index(plan, manifest)
+                await stack.enter_async_context(
+                    self._reserve_memory(_estimate_split_bytes(problem.column_count, blocks))
+                )
+                size = max(MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN * problem.column_count)
+                batches, weights = split_blocks(blocks, size), None
+                timer.end_phase("audit_blocks")
+                with TaskSet() as tasks:
+                    reads = [tasks.start_task(read_batch(batch)) for batch in batches[:1]]
+                    if not request.is_dual_only:
+                        weights = await stack.enter_async_context(self._models.open_weights(index))
+                    inputs = [await reads.pop()] if reads else []
+                timer.end_phase("audit_read")
+                await stack.enter_async_context(self._scan_lock)
+            timer.end_phase("audit_scan_wait")
+            arguments = problem, manifest.solver, weights, index.intercept, threads
+            auditor = await run_blocking(RowAuditor, *arguments)
+            for batch in batches:
+                await run_blocking(
+                    auditor.add_blocks, *(inputs.pop() if inputs else await read_batch(batch))
+                )
+            timer.end_phase("audit_scan")
+            rows, updates = await run_blocking(auditor.finish_audit)
+            timer.end_phase("audit_encode")
+        logger.debug("audit_split_ended rows=%d bytes=%d", rows.row_count, sum(map(len, updates)))
+        return rows, updates
+
+    async def _open_split(
+        self, request: AuditSplit, manifest: Manifest, plan: Plan, threads: Threads
+    ) -> tuple[list[Block], Callable[[list[Block]], Coroutine[Any, Any, Batch]]]:
+        """Return the split's blocks, and a function that reads consecutive batches of them."""
         owners = list_owners(manifest)[request.split_index :: request.split_count]
         groups = [group for group in manifest.groups if group.worker_id in owners]
-        block_ids = {block_id for group in groups for block_id in group.block_ids}
-        partitions = await read_plan_blocks(self._blobs, plan, block_ids)
-        blocks = {block.block_id: block for block in chain.from_iterable(partitions)}
+        block_ids = [block_id for group in groups for block_id in group.block_ids]
+        partitions = await read_plan_blocks(self._blobs, plan, set(block_ids))
+        members = await run_blocking(lambda: list(chain.from_iterable(partitions)))
+        blocks = {block.block_id: block for block in members}
         duals, unread_groups = dict[int, Duals](), iter(groups)
 
         async def read_batch_duals(batch: list[Block]) -> list[Duals]:
             # A chunk of duals may span any blocks of its group, so each group's are read at once.
             while batch[-1].block_id not in duals:
-                read = partial(read_duals, self._blobs, [next(unread_groups)], blocks, READ_TIMEOUT)
+                arguments = self._blobs, [next(unread_groups)], blocks, READ_TIMEOUT
+                read = partial(read_duals, *arguments)
                 duals.update(await retry_unavailable(read, RETRY_TIMEOUT))
             return [duals.pop(block.block_id) for block in batch]
 
-        async def add_batch(batch: list[Block]) -> None:
+        async def read_batch(batch: list[Block]) -> Batch:
             rows = read_packed_blocks(self._rows, batch, self._thread_count + 1)
             inputs: list[Any] = await gather_results([rows, read_batch_duals(batch)])
-            selection = list(map(select_block, batch))
-            await run_blocking(auditor.add_blocks, inputs[0], selection, inputs[1])
+            return inputs[0], list(map(select_block, batch)), inputs[1]
 
-        members = [blocks[block_id] for group in groups for block_id in group.block_ids]
-        batch_size = max(MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN * plan.problem.column_count)
-        index, threads = create_weight_index(plan, manifest), Threads(self._thread_count)
-        async with self._models.open_weights(index) as weights:
-            arguments = plan.problem, manifest.solver, weights, index.intercept, threads
-            auditor = await run_blocking(RowAuditor, *arguments)
-            for batch in split_blocks(members, batch_size):
-                await add_batch(batch)
-            return await run_blocking(auditor.finish_audit)
+        return [blocks[block_id] for block_id in block_ids], read_batch
 
     async def audit_shard(
-        self, digest: Digest, index: int, updates: Iterable[Callable[[], Awaitable[Buffer]]]
+        self, digest: Digest, index: int, updates: Sequence[ReadUpdate]
     ) -> ShardAudit:
         """updates has one function for each split."""
         async with self._shard_slots:
-            return await self._audit_shard(digest, index, updates)
+            timer, total, lock = PhaseTimer(get_loop_time), StatisticsSum(), asyncio.Lock()
+            manifest, plan = await self._read_manifest(digest)
+            assert manifest.base_solver is not None and manifest.step is not None
+
+            async def add_update(read_update: ReadUpdate) -> None:
+                update = await read_update()
+                async with lock:
+                    await run_blocking(total.add_update, update, 1)
+
+            first = index % len(updates)  # Concurrent shards start with different splits.
+            updates = [*updates[first:], *updates[:first]]
+            with TaskSet() as tasks:
+                states = tasks.start_task(self._read_states(manifest, plan.problem, index))
+                await map_concurrently(add_update, updates, CONCURRENT_UPDATE_COUNT)
+                shard, base = await states
+            timer.end_phase("audit_shard_read")
+            arguments = shard, total, base, manifest.base_solver, manifest.step
+            audit = await run_blocking(audit_shard, *arguments)
+            timer.end_phase("audit_shard_check")
+            return audit
 
     async def _read_manifest(self, digest: Digest) -> tuple[Manifest, Plan]:
         return await self._manifests.get_result(digest, partial(read_manifest, self._blobs, digest))
 
-    async def _audit_shard(
-        self, digest: Digest, index: int, updates: Iterable[Callable[[], Awaitable[Buffer]]]
-    ) -> ShardAudit:
-        manifest, plan = await self._read_manifest(digest)
-        assert manifest.base_solver is not None and manifest.step is not None
-        read_state = partial(read_shard, self._blobs, plan.problem, index)
+    async def _read_states(
+        self, manifest: Manifest, problem: Problem, index: int
+    ) -> tuple[ShardState, ShardState | None]:
+        """Return a shard's state, and its base if that is known."""
+        read_state = partial(read_shard, self._blobs, problem, index)
         shard = await read_state(manifest.shards[index])
-        base = await read_state(manifest.base_shards[index]) if manifest.base_shards else None
         if manifest.starting_weights is not None:
-            arguments = plan.problem, index
-            pairs = await read_shard_weights(self._blobs, *arguments, manifest.starting_weights)
-            base = await run_blocking(create_starting_shard, *arguments, *pairs)
-        total, lock = StatisticsSum(), asyncio.Lock()
+            pairs = await read_shard_weights(self._blobs, problem, index, manifest.starting_weights)
+            return shard, await run_blocking(create_starting_shard, problem, index, *pairs)
+        return shard, await read_state(
+            manifest.base_shards[index]
+        ) if manifest.base_shards else None
 
-        async def add_update(read_update: Callable[[], Awaitable[Buffer]]) -> None:
-            update = await read_update()
-            async with lock:
-                await run_blocking(total.add_update, update, 1)
 
-        await gather_results(map(add_update, updates))
-        return await run_blocking(
-            audit_shard, shard, total, base, manifest.base_solver, manifest.step
-        )
+def _estimate_split_bytes(column_count: int, blocks: Sequence[Block]) -> int:
+    """Return an upper bound for the sums, the rows and the duals of two splits."""
+    references = [block.reference for block in blocks]
+    column_count = min(column_count, sum(item.nonzero_count for item in references))
+    return WORKER_BYTES_PER_COLUMN * column_count + sum(
+        item.location.length + 2 * estimate_dual_bytes(item.row_count) for item in references
+    )

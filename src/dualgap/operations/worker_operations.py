@@ -51,7 +51,8 @@ class SplitResult(msgspec.Struct, frozen=True):
 class AuditSplit(Request[SplitResult | None], frozen=True):
     """Recompute the sums of a split of the dual groups. The reply has the update for shard_index.
 
-    Requests that differ only in shard_index name the same operation.
+    Requests that differ only in shard_index name the same operation. With is_dual_only, the model
+    is not read, and the row sums give no primal bound.
     """
 
     has_idle_timeout = True
@@ -60,6 +61,7 @@ class AuditSplit(Request[SplitResult | None], frozen=True):
     manifest: Digest
     split_index: int = msgspec.field(name="share_index")
     split_count: int = msgspec.field(name="share_count")
+    is_dual_only: bool = False
     shard_index: int | None = None
 
 

@@ -37,7 +37,7 @@ from dualgap.runtime.concurrency import (
     has_task_failed,
     start_shared_task,
 )
-from dualgap.solver.certificate.audit import RowAudit, ShardAudit
+from dualgap.solver.certificate.audit import ShardAudit
 from dualgap.solver.kernels.threads import Threads
 from dualgap.training.memory import MAX_MEMORY_FRACTION
 from dualgap.transport.calls import Access, Network
@@ -64,7 +64,7 @@ def add_operation_handlers(
     blobs, block_cache, operations = link.blobs, shared.cache, PolledOperations()
     files = ImportDirectory(context, blobs)
     models = ModelCache(blobs, context.memory_byte_count, 1 - MAX_MEMORY_FRACTION)
-    audits = AuditTasks(blobs, block_cache, models, context.thread_count)
+    audits = AuditTasks(blobs, block_cache, models, context.thread_count, shared.suspend_copies)
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
         DescribeWorkerFiles: files.describe_files,
@@ -91,12 +91,8 @@ def add_operation_handlers(
         SelectPartitions, partial(poll_operation, selections.select_partitions)
     )
 
-    async def audit_split(request: AuditSplit) -> tuple[RowAudit, list[bytes]]:
-        async with shared.suspend_copies():  # The audit's sums need about as much memory.
-            return await audits.audit_split(request)
-
     async def poll_split(request: AuditSplit) -> SplitResult | None:
-        if (result := await poll_operation(audit_split, request)) is None:
+        if (result := await poll_operation(audits.audit_split, request)) is None:
             return None
         rows, updates = result
         return SplitResult(

@@ -72,12 +72,17 @@ class SharedRows:
         return self._has_spare_memory() and not self._suspension_count
 
     @contextlib.asynccontextmanager
-    async def suspend_copies(self) -> AsyncIterator[None]:
-        """Free the solvers' records and ranked copies. They make no copy until the context ends."""
+    async def suspend_copies(self, byte_count: float = math.inf) -> AsyncIterator[None]:
+        """The solvers make no ranked copy until the context ends.
+
+        They free their records and copies, unless byte_count more bytes fit beside those.
+        """
         self._suspension_count += 1
         try:
-            for store in list(self.stores):
-                await store.release_memory()
+            byte_count += sum(store.estimate_bytes() + store.byte_count for store in self.stores)
+            if byte_count >= MAX_RESIDENT_FRACTION * self.memory_byte_count:
+                for store in list(self.stores):
+                    await store.release_memory()
             yield
         finally:
             self._suspension_count -= 1

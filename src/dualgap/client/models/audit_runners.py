@@ -1,19 +1,19 @@
 """Runs the tasks of an audit in this process, or divides them among the workers."""
 
+import asyncio
 import itertools
 import math
 import statistics
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
-from typing import Any
 
-from dualgap.checkpoints.committed_state import CONCURRENT_SHARD_READS
 from dualgap.checkpoints.stored_models import ModelCache
 from dualgap.client.session.connection import Connection
 from dualgap.errors import UnavailableError
-from dualgap.operations.audit_tasks import AuditTasks, list_owners
+from dualgap.operations.audit_tasks import CONCURRENT_SHARD_COUNT, AuditTasks, list_owners
 from dualgap.operations.worker_calls import (
+    POLL_SECONDS,
     Worker,
     create_operation_id,
     run_hedged_operations,
@@ -22,9 +22,11 @@ from dualgap.operations.worker_calls import (
 from dualgap.operations.worker_operations import AuditShard, AuditSplit, SumLosses
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import Version
-from dualgap.runtime.concurrency import gather_results, map_concurrently
+from dualgap.runtime.concurrency import gather_results, get_loop_time, map_concurrently
 from dualgap.runtime.parallel import count_cores
+from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.runtime.retries import is_retryable
+from dualgap.runtime.tasks import TaskSet
 from dualgap.solver.certificate.audit import RowAudit, ShardAudit
 from dualgap.storage.digests import Digest
 from dualgap.storage.stored_blocks import BlockReader
@@ -33,29 +35,31 @@ from dualgap.transport.calls import Reply, Request
 
 Audits = tuple[list[RowAudit], list[ShardAudit]]
 MAX_ATTEMPT_COUNT = 3
-# A worker with fewer threads queues some of these.
-MAX_SHARDS_PER_WORKER = 8
 
 
 class LocalRunner:
     def __init__(self, connection: Connection) -> None:
         blobs = connection.blobs
         self._tasks = AuditTasks(blobs, BlockReader(blobs), ModelCache(blobs), count_cores())
+        self._lock = asyncio.Lock()  # One manifest at a time takes less memory.
 
     async def sum_losses(self, version: Version) -> float:
         return await self._tasks.sum_losses(SumLosses("", version, 0, 1))
 
-    async def audit_manifest(self, digest: Digest, manifest: Manifest) -> Audits:
-        audit, updates = await self._tasks.audit_split(AuditSplit("", digest, 0, 1))
-
+    async def audit_manifest(
+        self, digest: Digest, manifest: Manifest, is_dual_only: bool
+    ) -> Audits:
         async def get_update(index: int) -> bytes:
             return updates[index]
 
-        return [audit], await map_concurrently(
-            lambda index: self._tasks.audit_shard(digest, index, [partial(get_update, index)]),
-            range(len(updates)),
-            CONCURRENT_SHARD_READS,
-        )
+        async with self._lock:
+            split = AuditSplit("", digest, 0, 1, is_dual_only)
+            audit, updates = await self._tasks.audit_split(split)
+            return [audit], await map_concurrently(
+                lambda index: self._tasks.audit_shard(digest, index, [partial(get_update, index)]),
+                range(len(updates)),
+                CONCURRENT_SHARD_COUNT,
+            )
 
 
 class WorkerRunner:
@@ -76,19 +80,27 @@ class WorkerRunner:
         )
         return math.fsum(losses)
 
-    async def audit_manifest(self, digest: Digest, manifest: Manifest) -> Audits:
+    async def audit_manifest(
+        self, digest: Digest, manifest: Manifest, is_dual_only: bool
+    ) -> Audits:
         """After a failure, the other workers still have the results of their splits."""
-        count = len(list_owners(manifest))
-        splits = [AuditSplit(create_operation_id(), digest, index, count) for index in range(count)]
+        count, shards = len(list_owners(manifest)), dict[int, ShardAudit]()
+        splits = [
+            AuditSplit(create_operation_id(), digest, index, count, is_dual_only)
+            for index in range(count)
+        ]
         for _ in range(MAX_ATTEMPT_COUNT - 1):
             try:
-                return await self._run_attempt(manifest, splits)
+                return await self._run_attempt(manifest, splits, shards)
             except UnavailableError as error:
                 if not is_retryable(error):
                     raise
-        return await self._run_attempt(manifest, splits)
+        return await self._run_attempt(manifest, splits, shards)
 
-    async def _run_attempt(self, manifest: Manifest, splits: list[AuditSplit]) -> Audits:
+    async def _run_attempt(
+        self, manifest: Manifest, splits: list[AuditSplit], shards: dict[int, ShardAudit]
+    ) -> Audits:
+        """Add the missing results to shards."""
         workers = await self._connection.list_workers()
         by_id = {worker.node_id: worker for worker in workers}
         sources = tuple(
@@ -103,18 +115,35 @@ class WorkerRunner:
         median_count = statistics.median(counts[node_id] for node_id in by_id)
         auditors = [worker for worker in workers if 2 * counts[worker.node_id] >= median_count]
 
-        async def audit_shard(index: int) -> ShardAudit:
-            request = AuditShard(create_operation_id(), index, sources)
-            return await self._run_operation([auditors[index % len(auditors)]], request)
+        timer, indices = PhaseTimer(get_loop_time), range(len(manifest.shards))
+        pending = (index for index in indices if index not in shards)
+        rows, has_all_rows = dict[int, RowAudit](), asyncio.Event()
 
-        async def audit_split(worker: NodeStatus, split: AuditSplit) -> RowAudit:
-            return (await self._run_operation([worker], split)).rows
+        async def hold_split(worker: NodeStatus, split: AuditSplit) -> None:
+            """A worker drops a result that nobody polls, and would then scan its rows again."""
+            while True:
+                rows[split.split_index] = (await self._run_operation([worker], split)).rows
+                if len(rows) == len(splits):
+                    has_all_rows.set()
+                await asyncio.sleep(POLL_SECONDS)
 
-        rows = gather_results(itertools.starmap(audit_split, sources))
-        count = MAX_SHARDS_PER_WORKER * len(auditors)
-        shards = map_concurrently(audit_shard, range(len(manifest.shards)), count)
-        results: list[Any] = await gather_results([rows, shards])
-        return results[0], results[1]
+        async def audit_shards(worker: NodeStatus) -> None:
+            for index in pending:
+                request = AuditShard(create_operation_id(), index, sources)
+                shards[index] = await self._run_operation([worker], request)
+
+        async def audit_all_shards() -> None:
+            await has_all_rows.wait()
+            timer.end_phase("audit_splits")
+            await gather_results(map(audit_shards, auditors * CONCURRENT_SHARD_COUNT))
+            timer.end_phase("audit_shards")
+
+        with TaskSet() as tasks:
+            coroutines = *itertools.starmap(hold_split, sources), audit_all_shards()
+            started = map(tasks.start_task, coroutines)
+            for task in (await asyncio.wait([*started], return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+        return [rows[index] for index in sorted(rows)], [shards[index] for index in indices]
 
     async def _run_operation(
         self, workers: Sequence[Worker], request: Request[Reply | None]

@@ -3,11 +3,12 @@
 import math
 import sys
 from dataclasses import dataclass
+from functools import partial
 
 from dualgap.checkpoints.committed_state import (
     RECORD_TIMEOUT,
     find_manifest,
-    read_blocks,
+    read_block_lists,
     read_dense_weights,
     read_manifest,
 )
@@ -17,6 +18,7 @@ from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, InvalidInputError, MissingBlobError, UnavailableError
 from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.records import Version
+from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.runtime.tasks import TaskSet
 from dualgap.solver.certificate.audit import audit_totals
 from dualgap.solver.certificate.bounds import Bounds
@@ -26,7 +28,7 @@ from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.storage.placement import ServerSet
 from dualgap.storage.weights import WeightIndex
-from dualgap.training.manifest import Manifest, create_weight_index
+from dualgap.training.manifest import Manifest, Plan, create_weight_index
 from dualgap.training.planning import find_class_mismatch
 
 # The audit adds the same terms as the workers, but in another order.
@@ -98,12 +100,18 @@ async def _recompute_version(
         bounds = Bounds(max(objective, version.primal or 0.0), min(objective, dual))
         return _compare_bounds(version, bounds), Bounds(objective, dual)
     manifest, plan = head
-    mismatches, bounds = await _recompute_manifest(connection, runner, version.manifest)
+    # The manifest of the dual bound needs no model, so it is scanned while the other's is read.
+    dual_head = None
+    if version.dual_manifest and version.dual_manifest != version.manifest:
+        dual_head = await read_manifest(blobs, version.dual_manifest)
+    recompute = partial(_recompute_manifest, blobs, runner)
+    dual_audits = [recompute(version.dual_manifest or "", *dual_head, True)] if dual_head else []
+    results = await gather_results([*dual_audits, recompute(version.manifest, *head, False)])
+    mismatches, bounds = results[-1]
     if await read_weight_index(blobs, version) != create_weight_index(plan, manifest):
         mismatches.append("the served model differs from the committed one")
-    if version.dual_manifest and version.dual_manifest != version.manifest:
-        causes, dual_bounds = await _recompute_manifest(connection, runner, version.dual_manifest)
-        dual_manifest, dual_plan = await read_manifest(blobs, version.dual_manifest)
+    if dual_head:
+        (dual_manifest, dual_plan), (causes, dual_bounds) = dual_head, results[0]
         mismatches += [f"round {dual_manifest.round}: {cause}" for cause in causes]
         if dual_manifest.plan != manifest.plan:
             mismatches.append(f"the dual bound belongs to another job, {dual_plan.job_id!r}")
@@ -115,21 +123,27 @@ async def _recompute_version(
 
 
 async def _recompute_manifest(
-    connection: Connection, runner: Runner, digest: Digest
+    blobs: BlobClient,
+    runner: Runner,
+    digest: Digest,
+    manifest: Manifest,
+    plan: Plan,
+    is_dual_only: bool,
 ) -> tuple[list[str], Bounds]:
-    manifest, plan = await read_manifest(connection.blobs, digest)
+    """With is_dual_only, the primal bound is meaningless."""
     assert manifest.base_solver is not None and manifest.step is not None
     with TaskSet() as tasks:
-        audit = tasks.start_task(runner.audit_manifest(digest, manifest))
-        blocks = await read_blocks(connection.blobs, plan.partitions)
+        audit = tasks.start_task(runner.audit_manifest(digest, manifest, is_dual_only))
+        block_lists = await read_block_lists(blobs, plan.partitions)
+        block_count = await run_blocking(sum, (len(item.blocks) for item in block_lists))
         rows, shards = await audit
     mismatches, bounds = audit_totals(
         plan.problem, manifest.solver, rows, shards, manifest.base_solver, manifest.step
     )
-    if not await _has_starting_weights(connection.blobs, plan.problem, manifest):
+    if not await _has_starting_weights(blobs, plan.problem, manifest):
         mismatches.append("the dense starting weights differ from those of the job")
     block_ids = sorted(block_id for group in manifest.groups for block_id in group.block_ids)
-    if block_ids != list(range(len(blocks))):
+    if block_ids != list(range(block_count)):
         mismatches.append("the manifest does not list each block exactly once")
     if mismatch := find_class_mismatch(plan):
         mismatches.append(mismatch)

@@ -24,6 +24,7 @@ from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings
 from dualgap.solver.local.block_scanner import (
+    NO_WEIGHTS,
     BlockScanner,
     add_private_limbs,
     create_shared_limbs,
@@ -68,21 +69,23 @@ class RowAuditor:
     """Takes any blocks of a job, a batch at a time. weights and intercept are the stored model.
 
     Each batch moves the sums of all features, so it should be about as large as they are.
+    Without weights, the row sums give only the dual bound.
     """
 
     def __init__(
         self,
         problem: Problem,
         state: SolverState,
-        weights: SparseWeights,
+        weights: SparseWeights | None,
         intercept: float,
         threads: Threads,
     ) -> None:
         self._problem, self._weights = problem, weights
         self._repair = choose_dual_repair(problem, state)
+        dense = np.array(problem.dense_features, np.int64)
         self._dense_weights = np.append(
             [intercept] * problem.objective.fit_intercept,
-            weights.take(np.array(problem.dense_features, np.int64)),
+            np.zeros(len(dense)) if weights is None else weights.take(dense),
         )
         self._space = FeatureSpace(problem.dense_features, threads)
         self._limbs = create_shared_limbs(self._space)
@@ -105,7 +108,8 @@ class RowAuditor:
         space.update_numberings(keeps_features=True)
         memories = space.record_memory, ReusableMemory(space.threads)
         self._limbs = Limbs(*map(move_rows, self._limbs, numberings, space.numberings, memories))
-        settings, weights = create_row_settings(problem), space.look_up_weights(self._weights.take)
+        settings = create_row_settings(problem)
+        weights = NO_WEIGHTS if self._weights is None else space.look_up_weights(self._weights.take)
         scanner = BlockScanner(space, selection, settings, self._dense_weights, weights)
         feasible = np.concatenate(duals)  # Adding them clips the duals to their limits.
         arguments = feasible, self._limbs, never_expire, self._repair

@@ -1,0 +1,21 @@
+# The audit at the target size
+
+**Problem.** On 16 workers with their full load, the audit had not ended after 8 minutes ([target-size.md](target-size.md)). One worker's audit took 632 core-seconds, where 9c1aceed took 348.
+That run's logs end before the audit, so the causes are from the code, a test in virtual time, and a profile at an eighth of a worker's load (1.6e7 rows, 2^27 features).
+
+| Cause | Change |
+|---|---|
+| **Finished splits expired.** A worker drops a result that nobody has polled for 30 s. The first shards read the fast workers' sums and then waited for the slowest, so the later shards made the fast ones scan all their rows again, while the slow one's result expired in turn. 432 shards on 15 workers had four such waves | The client polls every split until the last shard has ended, and starts the shards after the last split. A second attempt keeps the finished shards |
+| A [certificate from one pass](one-pass-certificate.md) has two manifests, which were audited one after the other. That is the factor of 1.8 | They form a pipeline: a worker reads the second one's duals and model while it scans the first, and checks the first one's shards while it scans the second |
+| Each worker read the whole model, 1 GB, also for the manifest whose primal bound is unused | That manifest has no margins, and is the first. Its shards are checked as before |
+| Eight shards of 0.7 GB waited on each worker, each with a transfer from every split | Four shards with four transfers each, which start at different splits. A worker takes the next shard when it has ended one |
+| The replacement of a dead worker had the sums of two splits at once | A worker scans one split at a time |
+| If a warm start had a new dense feature, the client and the leader decoded all parts of the starting weights for it | They read that feature's part |
+| Every audit freed the records and the ranked copies of the workers' jobs | Only if an upper bound of its memory does not fit beside them. At the target size it does not |
+
+Of the profile's 54 core-seconds, the two scans take 18, the shards 22, numbering 5, encoding 2 and the duals 1. That proxy has one worker for all shards. At the target size they are a fifth of the work.
+
+| Rejected | Why |
+|---|---|
+| Comparing random linear combinations of the column sums, instead of exchanging them | It saves 3.2 bytes per touched feature, or 7 s of a link per manifest, but the check would no longer be exact |
+| One scan for both manifests | Their blocks may have different owners, and the kernel would need a fourth limb |

@@ -1,0 +1,74 @@
+"""The division of an audit among workers, which here only take time."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+from dualgap.client.models.audit_runners import WorkerRunner
+from dualgap.errors import UnavailableError
+from dualgap.operations.worker_operations import AuditSplit, SplitResult
+from dualgap.training.manifest import DualGroup
+from dualgap.worker.operations import EXPIRY_SECONDS, PolledOperations, _audit_shard
+from tests.storage.fakes import use_virtual_time
+
+SHARD_COUNT = 100
+SCAN_SECONDS = {"fast": 10.0, "slow": 10.0 + 3 * EXPIRY_SECONDS}
+
+
+class FakeWorkers:
+    """Serves as the connection, its network and the workers' AuditTasks."""
+
+    retry_timeout = 5.0
+
+    def __init__(self, failing_shard=None):
+        self.network = self.blobs = self
+        self.scan_counts, self.shard_counts = Counter(), Counter()
+        self._operations = {node_id: PolledOperations() for node_id in SCAN_SECONDS}
+        self._failing_shard, self._listing_count = failing_shard, 0
+
+    async def list_workers(self):
+        self._listing_count += 1
+        return [SimpleNamespace(node_id=node_id, address=node_id) for node_id in SCAN_SECONDS]
+
+    async def await_with_servers(self, operation):
+        return await operation
+
+    async def audit_shard(self, _digest, index, updates):
+        self.shard_counts[index] += 1
+        await asyncio.sleep(5)
+        return index, [await read_update() for read_update in updates]
+
+    async def call(self, address, request, _timeout):
+        async def run_request(_):
+            if not isinstance(request, AuditSplit):
+                return await _audit_shard(self, self, request)
+            self.scan_counts[address] += 1
+            await asyncio.sleep(SCAN_SECONDS[address])
+            return SplitResult(address, address.encode())
+
+        is_failing = not isinstance(request, AuditSplit) and self._listing_count == 1
+        if is_failing and request.shard_index == self._failing_shard:
+            raise UnavailableError("lost the connection")
+        return await self._operations[address].poll_operation(run_request, request)
+
+    async def run_audit(self):
+        groups = [DualGroup(node_id, (), (index,)) for index, node_id in enumerate(SCAN_SECONDS)]
+        manifest = SimpleNamespace(groups=groups, shards=range(SHARD_COUNT))
+        rows, shards = await WorkerRunner(self).audit_manifest("digest", manifest, False)
+        assert rows == ["fast", "slow"]
+        assert shards == [(index, [b"fast", b"slow"]) for index in range(SHARD_COUNT)]
+
+
+@use_virtual_time
+async def test_split_is_scanned_once_although_another_outlasts_its_expiry():
+    workers = FakeWorkers()
+    await workers.run_audit()
+    assert workers.scan_counts == {"fast": 1, "slow": 1}
+
+
+@use_virtual_time
+async def test_second_attempt_keeps_the_splits_and_the_finished_shards():
+    workers = FakeWorkers(failing_shard=SHARD_COUNT // 2)
+    await workers.run_audit()
+    assert workers.scan_counts == {"fast": 1, "slow": 1}
+    assert all(workers.shard_counts[index] == 1 for index in range(SHARD_COUNT // 2))
