@@ -14,3 +14,5 @@ An exception hook cannot do that, because it needs a frame too. Starting all thr
 **Test.** `tests/cluster/test_thread_start.py`.
 
 **Cost.** Two system calls per thread. A node that is paused for 60 s during a thread's start exits when it resumes.
+
+**Later.** [runtime-patches.md](../runtime-patches.md) replaced the patch of `Thread.start` by a monitoring thread.

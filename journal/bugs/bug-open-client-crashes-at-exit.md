@@ -8,4 +8,6 @@ If the first event comes after it, and before the end of the process, `new_threa
 **Not fixed.** Closing every client in an `atexit` handler would break the user's handlers that were registered earlier and still use one.
 Waking the loop during the finalization has the same race.
 
-**Test.** `test_program_may_exit_with_an_open_client` in `tests/client/test_known_issues.py` causes an event in that interval.
+**Fixed later** by blocking the loop's thread after the last exit handler: [runtime-patches.md](../runtime-patches.md#the-crash-at-exit).
+
+**Test.** `test_program_may_exit_with_an_open_client` in `tests/client/session/test_exit.py` causes an event in that interval.

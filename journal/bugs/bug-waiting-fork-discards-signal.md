@@ -13,3 +13,5 @@
 **Cost.** A Python call for each audit event of the process. The handler itself still waits if a first call starts between
 the hook and the handler, or for `subprocess` with `preexec_fn`, and a signal's exception is discarded in that wait.
 `test_signal_interrupts_a_waiting_subprocess_with_preexec_fn` is expected to fail.
+
+**Later.** [runtime-patches.md](../runtime-patches.md) removed the hook, so `test_signal_interrupts_a_waiting_fork` is now the expected failure.

@@ -19,31 +19,6 @@ for thread in threading.enumerate():  # Interrupt the event loop's wait, as its 
     signal.pthread_kill(thread.ident, signal.SIGUSR1)
 reader.refresh_model()
 """
-EXIT_PROGRAM = """
-import resource
-resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-import asyncio
-client, (read_end, write_end) = Client(sys.argv[1]), os.pipe()
-
-async def watch_pipe():
-    asyncio.get_running_loop().add_reader(read_end, print)
-
-client._run_coroutine(watch_pipe())
-time.sleep(1)
-# The loop gets an event, like a reader's next poll, after the interpreter's finalization.
-libc = ctypes.CDLL(None)
-for function, argument in (libc.sleep, 5), (libc.close, write_end):
-    getattr(libc, "__cxa_atexit")(function, ctypes.c_void_p(argument), None)
-"""
-
-
-@mark_known_issue("open-client-crashes-at-exit")
-def test_program_may_exit_with_an_open_client(shared_cluster):
-    try:
-        run_program(EXIT_PROGRAM, shared_cluster.url)
-    except subprocess.CalledProcessError as error:
-        assert error.returncode == -signal.SIGSEGV
-        raise KnownIssueError("the program crashed") from error
 
 
 @mark_known_issue("closed-descriptors-abort-a-child")

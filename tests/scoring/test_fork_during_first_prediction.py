@@ -114,40 +114,39 @@ def test_file_scoring_imports_modules_only_while_forks_wait(tmp_path, suffix):
 
 
 INTERRUPTED_PROGRAM = """
-import signal, subprocess
 from dualgap.runtime import fork_locks
 
 def interrupt_waiting_fork():
     with fork_locks.delay_forks():
         is_blocked.set()
         while not fork_locks._CONDITION._waiters:
-            has_returned.wait(0.01)
-        while not has_returned.wait(0.1):
+            time.sleep(0.01)
+        while not is_interrupted.wait(0.1):
             signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM)
+        time.sleep(0.5)
+        has_loaded.set()
 
 def raise_exit(*_):
     signal.signal(signal.SIGTERM, lambda *_: None)
+    is_interrupted.set()
     sys.exit()
 
-has_returned = threading.Event()
+is_interrupted, has_loaded = threading.Event(), threading.Event()
 signal.signal(signal.SIGTERM, raise_exit)
 start_blocked_thread(interrupt_waiting_fork)
 try:
-    if sys.argv[1:]:
-        subprocess.run(sys.argv[1:], preexec_fn=os.getpid)
-    elif not os.fork():
-        os._exit(0)
+    continue_in_child(os.fork)
+    print("forked after" if has_loaded.is_set() else "forked during", "the load")
 except SystemExit:
     print("interrupted")
-has_returned.set()
 """
 
 
-def test_signal_interrupts_a_waiting_fork():
-    assert run_program(INTERRUPTED_PROGRAM) == "interrupted"
+def test_signal_does_not_cause_a_fork_during_a_load():
+    assert run_program(INTERRUPTED_PROGRAM) in ("interrupted", "forked after the load")
 
 
 @mark_known_issue("waiting-fork-discards-signal")
-def test_signal_interrupts_a_waiting_subprocess_with_preexec_fn():
-    if run_program(INTERRUPTED_PROGRAM, "true") != "interrupted":
+def test_signal_interrupts_a_waiting_fork():
+    if run_program(INTERRUPTED_PROGRAM) != "interrupted":
         raise KnownIssueError("the exception of the signal handler was discarded")

@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 SHUTDOWN_TIMEOUT_SECONDS = 10
 # A worker first hands over its blocks.
 WORKER_SHUTDOWN_TIMEOUT_SECONDS = 25
-THREAD_START_TIMEOUT_SECONDS = 60
+THREAD_START_TIMEOUT_SECONDS = 30
 MAX_REUSED_ARRAY_BYTES = 2**30
 MAX_FREE_HEAP_BYTES = 2**30
 # While a thread plans a job, each callback of a version read waits this long for the GIL.
@@ -57,8 +57,8 @@ def run_node(
 ) -> None:
     """Run one node on the main thread until SIGTERM or SIGINT."""
     raise_open_file_limit()
-    set_thread_start_timeout(THREAD_START_TIMEOUT_SECONDS)
     configure_allocator(MAX_REUSED_ARRAY_BYTES, MAX_FREE_HEAP_BYTES, arena_count=1)
+    set_thread_start_timeout(THREAD_START_TIMEOUT_SECONDS)
     if settings.role == "coordinator":
         sys.setswitchinterval(COORDINATOR_SWITCH_SECONDS)
     with open_data_directory(settings) as node_id:

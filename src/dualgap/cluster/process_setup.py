@@ -8,6 +8,7 @@ import resource
 import signal
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from typing import TextIO
 
@@ -39,22 +40,23 @@ def raise_open_file_limit() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
-def set_thread_start_timeout(timeout_seconds: int) -> None:
-    """Terminate the process with SIGALRM if a Thread.start call exceeds timeout_seconds.
+def set_thread_start_timeout(timeout_seconds: float) -> None:
+    """Terminate the process with SIGALRM if a thread is still starting after timeout_seconds.
 
-    CPython waits forever for a thread that gets a stack, but no memory for its first frame.
+    Thread.start waits forever for a thread that gets a stack, but no memory for its first frame.
     """
-    start_thread, lock = threading.Thread.start, threading.RLock()
 
-    def start_with_timeout(self: threading.Thread) -> None:
-        with lock:  # Concurrent calls would restore each other's alarms.
-            previous_seconds = signal.alarm(timeout_seconds)
-            try:
-                start_thread(self)
-            finally:
-                signal.alarm(previous_seconds)
+    def monitor_threads() -> None:
+        previous: set[threading.Thread] = set()
+        while True:
+            time.sleep(timeout_seconds)
+            with contextlib.suppress(MemoryError):
+                starting = {thread for thread in threading.enumerate() if thread.ident is None}
+                if starting & previous:
+                    signal.raise_signal(signal.SIGALRM)
+                previous = starting
 
-    threading.Thread.start = start_with_timeout  # type: ignore[method-assign]
+    threading.Thread(target=monitor_threads, name="thread-monitor", daemon=True).start()
 
 
 def discard_stream(stream: TextIO) -> None:
@@ -72,7 +74,7 @@ def exclude_unused_modules() -> None:
     """Make two optional modules appear not installed. Only dualgap's own processes may call this.
 
     Numba imports SciPy's BLAS, and pyarrow imports pandas, only to test whether they are installed.
-    Each adds 0.2 s or more to a process.
+    Each adds 0.2 s or more to a process (journal/runtime-patches.md).
     """
     sys.meta_path.insert(0, _ExcludingFinder())
 

@@ -31,6 +31,7 @@ from dualgap.consensus.witness_client import MissingVoteError, SplitVoteError, W
 from dualgap.consensus.witness_selection import WitnessSelector, select_initial_witnesses
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.retries import create_interval_policy, retry_operation
 from dualgap.runtime.tasks import Batcher
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs
@@ -50,20 +51,20 @@ Prefetch = Callable[[RootPointer], object]
 Result = TypeVar("Result")
 
 
-async def _retry_operation(
+async def _retry_step(
     operation: Callable[[], Awaitable[Result]], timeout: float | None = None
 ) -> tuple[Result, bool]:
     """Return the result of operation, and whether an earlier attempt had an unknown outcome."""
-    deadline = get_loop_time() + (timeout or RETRY_TIMEOUT)
     is_retry = False
-    while True:
-        try:
-            return await operation(), is_retry
-        except UnavailableError as error:
-            if get_loop_time() >= deadline or isinstance(error, SplitVoteError | MissingVoteError):
-                raise
+
+    def is_transient(error: UnavailableError) -> bool:
+        nonlocal is_retry
         is_retry = True
-        await asyncio.sleep(RETRY_INTERVAL)
+        return not isinstance(error, SplitVoteError | MissingVoteError)
+
+    policy = create_interval_policy(RETRY_INTERVAL, timeout or RETRY_TIMEOUT, is_transient)
+    result = await retry_operation(operation, UnavailableError, policy)
+    return result, is_retry
 
 
 class RootRegister:
@@ -349,7 +350,7 @@ class RootRegister:
         """
         self._acknowledged_record, ballot = None, base.ballot
         if self._needs_ballot(base):
-            (ballot, newest), _ = await _retry_operation(
+            (ballot, newest), _ = await _retry_step(
                 lambda: self._witness_records.prepare_ballot(base, self._new_cluster_id)
             )
             if newest.revision > base.revision:
@@ -363,7 +364,7 @@ class RootRegister:
             logger.warning("witness_change_delayed error=%r", str(error))
             self._next_change_time = get_loop_time() + WITNESS_CHANGE_RETRY_INTERVAL
             return False
-        stored, is_retry = await _retry_operation(
+        stored, is_retry = await _retry_step(
             lambda: swap_root_record(self._metadata, base, record, root)
         )
         if stored != record and not is_retry:
@@ -371,9 +372,7 @@ class RootRegister:
         if stored == record:
             timeout = WITNESS_RECORD_WRITE_TIMEOUT if record.is_unanimous else RETRY_TIMEOUT
             try:
-                stored, _ = await _retry_operation(
-                    lambda: self._store_witness_records(record), timeout
-                )
+                stored, _ = await _retry_step(lambda: self._store_witness_records(record), timeout)
             except MissingVoteError as error:
                 if not self._needs_ballot(record) and await self._omit_witnesses(record, error):
                     return True

@@ -16,7 +16,8 @@ from xxhash import xxh3_64_hexdigest
 from dualgap.consensus import sqlite_database
 from dualgap.consensus.metadata import OPERATION_TIMEOUT
 from dualgap.errors import ConflictError, UnavailableError
-from dualgap.runtime.concurrency import get_loop_time, run_blocking
+from dualgap.runtime.concurrency import run_blocking
+from dualgap.runtime.retries import create_interval_policy, retry_operation
 
 Result = TypeVar("Result")
 
@@ -30,10 +31,10 @@ def _is_corruption(error: Exception) -> bool:
     return getattr(error, "sqlite_errorcode", 0) & 0xFF in CORRUPTION_CODES
 
 
-def _is_retryable(error: sqlite3.DatabaseError | OSError) -> bool:
-    if isinstance(error, OSError):
-        return isinstance(error, BlockingIOError)
-    return error.sqlite_errorcode & 0xFF in RETRYABLE_CODES
+def _is_retryable(error: Exception) -> bool:
+    if isinstance(error, sqlite3.DatabaseError):
+        return error.sqlite_errorcode & 0xFF in RETRYABLE_CODES
+    return isinstance(error, BlockingIOError)
 
 
 class _WriterProcess:
@@ -138,17 +139,17 @@ class SqliteStore:
         )
 
     async def _run_operation(self, lock: asyncio.Lock, operation: Callable[[], Result]) -> Result:
-        deadline = get_loop_time() + OPERATION_TIMEOUT
-        while True:
-            try:
-                if not self._has_directory:
-                    self._path.parent.mkdir(parents=True, exist_ok=True)
-                    self._has_directory = True
-                async with lock:
-                    return await run_blocking(operation)
-            except (sqlite3.DatabaseError, OSError) as error:
-                # SQLite bypasses its busy handler where waiting could deadlock, as when two
-                # processes enable WAL mode at once, so the retry loop is here.
-                if not _is_retryable(error) or get_loop_time() >= deadline:
-                    raise UnavailableError(self._describe_error(error)) from error
-            await asyncio.sleep(RETRY_INTERVAL)
+        async def run_attempt() -> Result:
+            if not self._has_directory:
+                self._path.parent.mkdir(parents=True, exist_ok=True)
+                self._has_directory = True
+            async with lock:
+                return await run_blocking(operation)
+
+        # SQLite bypasses its busy handler where waiting could deadlock, as when two processes
+        # enable WAL mode at once, so the retries are here.
+        policy = create_interval_policy(RETRY_INTERVAL, OPERATION_TIMEOUT, _is_retryable)
+        try:
+            return await retry_operation(run_attempt, (sqlite3.DatabaseError, OSError), policy)
+        except (sqlite3.DatabaseError, OSError) as error:
+            raise UnavailableError(self._describe_error(error)) from error

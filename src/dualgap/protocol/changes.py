@@ -1,10 +1,11 @@
 """Sends a change under optimistic concurrency control, for clients and for the HTTP API."""
 
-import asyncio
+import itertools
 import random
 import secrets
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -15,7 +16,7 @@ from dualgap.errors import (
     UnavailableError,
 )
 from dualgap.protocol.api import Change
-from dualgap.runtime.concurrency import get_loop_time
+from dualgap.runtime.retries import retry_operation
 from dualgap.transport.calls import Reply
 
 # Each conflict means that another change has committed, so the cluster is available.
@@ -57,16 +58,16 @@ async def commit_planned_change(
         response_count = await count_responses()
         return await send_change(identify_change(await plan_change(), response_count, command_id))
 
-    command_id = secrets.token_hex(8)
-    for conflict_count in range(MAX_CONFLICT_COUNT):
-        start_time = get_loop_time()
-        try:
-            return await repeat_while_pending(send_new_change)
-        except ForgottenRequestError as error:
-            raise UnavailableError(str(error)) from error
-        except StaleRequestError:
-            pass
-        factor = conflict_count * BACKOFF_FACTOR_PER_CONFLICT
-        max_seconds = min(factor * (get_loop_time() - start_time), MAX_BACKOFF_SECONDS)
-        await asyncio.sleep(random.SystemRandom().uniform(0, max_seconds))
-    raise UnavailableError(f"the request conflicted with {MAX_CONFLICT_COUNT} concurrent changes")
+    def compute_delay(error: StaleRequestError, attempt_seconds: float) -> float:
+        if (conflict_count := next(conflict_counts)) + 1 == MAX_CONFLICT_COUNT:
+            message = f"the request conflicted with {MAX_CONFLICT_COUNT} concurrent changes"
+            raise UnavailableError(message) from error
+        max_seconds = conflict_count * BACKOFF_FACTOR_PER_CONFLICT * attempt_seconds
+        return random.SystemRandom().uniform(0, min(max_seconds, MAX_BACKOFF_SECONDS))
+
+    command_id, conflict_counts = secrets.token_hex(8), itertools.count()
+    send_until_final = partial(repeat_while_pending, send_new_change)
+    try:
+        return await retry_operation(send_until_final, StaleRequestError, compute_delay)
+    except ForgottenRequestError as error:
+        raise UnavailableError(str(error)) from error

@@ -26,7 +26,6 @@ _HELD_LOCKS = ExitStack()
 @contextmanager
 def delay_forks() -> Iterator[None]:
     """Block the forks of other threads. Several threads may be within this context at once."""
-    _install_audit_hook()
     with _CONDITION:
         _DELAYING_THREAD_IDS.append(thread_id := threading.get_ident())
     try:
@@ -65,21 +64,14 @@ def _hold_locks() -> Iterator[None]:
             yield
 
 
-@functools.cache
-def _install_audit_hook() -> None:
-    """Wait before the fork handlers too, because CPython discards a signal's exception in those."""
-
-    def wait_before_fork(event: str, _arguments: object) -> None:
-        if event in {"os.fork", "os.forkpty"}:
-            with _hold_locks():
-                pass
-
-    sys.addaudithook(wait_before_fork)
-
-
 def _acquire_locks() -> None:
+    """CPython forks even if a handler raises, so a signal's exception must not end the wait."""
     _CONDITION.acquire()
-    _HELD_LOCKS.enter_context(_hold_locks())
+    try:
+        _HELD_LOCKS.enter_context(_hold_locks())
+    except BaseException:
+        _HELD_LOCKS.enter_context(_hold_locks())
+        raise
 
 
 def _release_locks() -> None:

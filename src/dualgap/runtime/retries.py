@@ -17,12 +17,39 @@ from dualgap.errors import (
 from dualgap.runtime.concurrency import get_loop_time
 
 Result = TypeVar("Result")
+Failure = TypeVar("Failure", bound=Exception)
+# Takes an attempt's error and duration. Returns the seconds until the next attempt, or None.
+RetryPolicy = Callable[[Failure, float], float | None]
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 0.3
 TIMER_TOLERANCE_SECONDS = 0.5  # A timeout can expire slightly early.
 SLOW_ATTEMPT_SECONDS = 1.0
 MAX_CONNECT_SECONDS = 6.0  # Longer than a connect timeout, during which nothing is transferred.
 MAX_SLOW_RETRY_COUNT = 2  # A rolling restart of three replicas can fail two attempts.
+
+
+async def retry_operation(
+    operation: Callable[[], Awaitable[Result]],
+    error_types: type[Failure] | tuple[type[Failure], ...],
+    compute_delay: RetryPolicy[Failure],
+) -> Result:
+    """Call operation until it succeeds, or until compute_delay returns None for its error."""
+    while True:
+        start_time = get_loop_time()
+        try:
+            return await operation()
+        except error_types as error:
+            if (delay := compute_delay(error, get_loop_time() - start_time)) is None:
+                raise
+        await asyncio.sleep(delay)
+
+
+def create_interval_policy(
+    interval: float, timeout: float, is_transient: Callable[[Failure], bool]
+) -> RetryPolicy[Failure]:
+    """Retry transient errors after interval seconds, until timeout seconds from now."""
+    deadline = get_loop_time() + timeout
+    return lambda error, _: interval if is_transient(error) and get_loop_time() < deadline else None
 
 
 def is_retryable(error: BaseException | None) -> bool:
@@ -48,26 +75,25 @@ async def retry_unavailable(
     """
     min_deadline = get_loop_time() + timeout
     max_deadline = max(min_deadline, get_loop_time() + transfer_timeout - TIMER_TOLERANCE_SECONDS)
-    backoff_seconds = MIN_BACKOFF_SECONDS
+    backoff_seconds = MIN_BACKOFF_SECONDS / 2
     slow_durations: list[float] = []
-    while True:
-        start_time = get_loop_time()
-        try:
-            return await operation()
-        except UnavailableError as error:
-            attempt_seconds = get_loop_time() - start_time
-            min_seconds = min(SLOW_ATTEMPT_SECONDS, timeout / 2)
-            if isinstance(error, ConnectError):
-                min_seconds = MAX_CONNECT_SECONDS
-            if isinstance(error, DiskFailureError):
-                slow_durations.clear()
-            elif attempt_seconds >= min_seconds:
-                slow_durations.append(attempt_seconds)
-            deadline = min_deadline + _compute_exempt_seconds(slow_durations, timeout)
-            if not is_retryable(error) or get_loop_time() >= min(deadline, max_deadline):
-                raise
-        await asyncio.sleep(backoff_seconds)
+
+    def compute_delay(error: UnavailableError, attempt_seconds: float) -> float | None:
+        nonlocal backoff_seconds
+        min_seconds = min(SLOW_ATTEMPT_SECONDS, timeout / 2)
+        if isinstance(error, ConnectError):
+            min_seconds = MAX_CONNECT_SECONDS
+        if isinstance(error, DiskFailureError):
+            slow_durations.clear()
+        elif attempt_seconds >= min_seconds:
+            slow_durations.append(attempt_seconds)
+        deadline = min_deadline + _compute_exempt_seconds(slow_durations, timeout)
+        if not is_retryable(error) or get_loop_time() >= min(deadline, max_deadline):
+            return None
         backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+        return backoff_seconds
+
+    return await retry_operation(operation, UnavailableError, compute_delay)
 
 
 def _compute_exempt_seconds(durations: list[float], timeout: float) -> float:

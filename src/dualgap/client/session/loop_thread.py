@@ -1,8 +1,10 @@
 """An event loop in a private thread, through which synchronous code runs coroutines."""
 
 import asyncio
+import atexit
 import os
 import threading
+import weakref
 from collections.abc import Callable, Coroutine
 from concurrent.futures import CancelledError, Future
 from typing import Any, TypeVar
@@ -15,6 +17,8 @@ from dualgap.transport.event_loop import create_event_loop
 
 Result = TypeVar("Result")
 SPARE_THREAD_COUNT = 8
+SUSPEND_TIMEOUT_SECONDS = 1.0
+_LOOP_THREADS: "weakref.WeakSet[LoopThread]" = weakref.WeakSet()
 
 
 class LoopThread:
@@ -38,6 +42,7 @@ class LoopThread:
                 "dualgap needs native threads, but gevent or eventlet has patched threading; "
                 "use `gunicorn -k gthread`, or a process without monkey patching"
             )
+        _LOOP_THREADS.add(self)
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         """Thread-safe. A KeyboardInterrupt in the caller cancels the coroutine."""
@@ -66,6 +71,20 @@ class LoopThread:
             self._loop.call_soon_threadsafe(self._stop_event.set)
         self._thread.join()
 
+    def suspend(self) -> None:
+        """Block the thread for ever. Unlike close, this raises in no thread that awaits a call."""
+        is_suspended = threading.Event()
+
+        def block_thread() -> None:
+            is_suspended.set()
+            threading.Event().wait()
+
+        with self._get_lock():
+            if self._is_running():
+                self._loop.call_soon_threadsafe(block_thread)
+                is_suspended.wait(SUSPEND_TIMEOUT_SECONDS)
+                self._is_closed = True
+
     def _get_lock(self) -> threading.Lock:
         """A forked child may have inherited the lock from a thread that it does not have."""
         return self._lock if self._process_id == os.getpid() else threading.Lock()
@@ -80,3 +99,24 @@ class LoopThread:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._stop_event.wait())
             runner.run(self._release_resources())
+
+
+class _ExitHandler:
+    """Suspends the open loops, because uvloop crashes at an event after Python's finalization.
+
+    Exit handlers that were registered earlier run later, and may still use a client. So this acts
+    in its finalizer: atexit releases its handlers when all of them have returned.
+    """
+
+    _is_exiting = False
+
+    def __call__(self) -> None:
+        self._is_exiting = True
+
+    def __del__(self) -> None:
+        if self._is_exiting:
+            for loop_thread in list(_LOOP_THREADS):
+                loop_thread.suspend()
+
+
+atexit.register(_ExitHandler())
