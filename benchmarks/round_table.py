@@ -25,7 +25,8 @@ from benchmarks.in_process import InProcessJob
 from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import count_rounds, create_job, generate_partitions
 from dualgap.formats.readers import ReadOptions, list_partition_files, read_rows
-from dualgap.model.objective import Loss, Objective
+from dualgap.model.losses import Loss
+from dualgap.model.objective import Objective
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.solver.warmup import load_kernels
 from dualgap.synthetic.generator import PARTITION_KEYS, GeneratorSettings

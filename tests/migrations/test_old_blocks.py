@@ -6,7 +6,6 @@ import zstandard
 
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.migrations.blocks.decoder import HEADER, VERSION_1_HEADER, decode_old_blocks
-from dualgap.rows.byte_planes import view_planes
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.rows.packed.encoder import encode_block
@@ -20,6 +19,11 @@ from dualgap.storage.stored_blocks import (
     read_dictionary_digest,
 )
 from tests.formats.comparison import assert_rows_equal
+
+
+def view_planes(array):
+    """Return a matrix whose rows are the byte planes."""
+    return np.ascontiguousarray(array).view(np.uint8).reshape(-1, array.itemsize).T
 
 
 def create_random_rows(row_count):

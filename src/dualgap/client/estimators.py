@@ -18,7 +18,7 @@ from dualgap.client.jobs import get_certified_version
 from dualgap.client.temporary_cluster import SharedCluster, TemporaryClient, choose_worker_count
 from dualgap.errors import InvalidInputError, NotCertifiedError
 from dualgap.model.linear_model import compute_sigmoid
-from dualgap.model.objective import Loss
+from dualgap.model.losses import Loss
 
 try:
     from sklearn.base import BaseEstimator, ClassifierMixin, RegressorMixin

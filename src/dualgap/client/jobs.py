@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from dualgap.errors import InvalidInputError, NotCertifiedError
-from dualgap.model.objective import CLASSIFICATION_LOSSES
+from dualgap.model.losses import LOSS_PROPERTIES
 from dualgap.protocol.records import Job, JobOptions, Version
 from dualgap.protocol.validation import parse_options
 from dualgap.schema.specification import ReadOptions
@@ -60,7 +60,7 @@ def get_certified_version(job: Job) -> Version:
 def _suggest_gap(job: Job) -> str:
     """With labels such as prices, a gap of 1e-4 is below the objective's rounding error."""
     version = job.evaluated_version
-    if job.options.loss in CLASSIFICATION_LOSSES or version is None or not version.dual:
+    if LOSS_PROPERTIES[job.options.loss].has_classes or version is None or not version.dual:
         return ""
     if job.target_gap > MIN_RELATIVE_GAP * version.dual:
         return ""

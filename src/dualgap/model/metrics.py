@@ -1,7 +1,7 @@
 """Evaluation metrics as sums that can be computed on parts of a dataset and merged."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 import msgspec
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError
 from dualgap.model.linear_model import Model, ModelMetadata, compute_sigmoid
-from dualgap.model.objective import PROBABILITY_LOSSES
+from dualgap.model.losses import LOSS_PROPERTIES, Loss
 from dualgap.rows.labels import validate_labels
 from dualgap.rows.sampling import Floats, compute_positive_fractions, correct_labels_and_weights
 
@@ -21,12 +21,6 @@ SUM_NAMES = ("negative_weight", "positive_weight", "predicted_weight")
 BIN_TYPE = np.dtype([("key", "<i8"), *((name, "<f8") for name in SUM_NAMES)])
 # The margins, the labels and the weights of some rows.
 Columns = tuple[Floats, Floats, Floats]
-# The loss of a positive row, as a function of its margin.
-_CLASSIFIER_LOSSES: dict[str, Callable[[Floats], Floats]] = {
-    # np.logaddexp is not vectorized, and takes five times as long.
-    "logistic": lambda margins: np.maximum(0, -margins) + np.log1p(np.exp(-np.abs(margins))),
-    "hinge": lambda margins: np.maximum(0, 1 - margins),
-}
 
 
 class MetricSums(msgspec.Struct, frozen=True, array_like=True):
@@ -91,19 +85,17 @@ def sum_metrics(
 ) -> MetricSums:
     """A classifier's row counts as a positive and a negative row that share its weight."""
     histogram, key_shift = b"", 0
-    if model.metadata.class_labels is None:
-        losses = weights * np.square(margins - labels) / 2
-    else:
-        fractions = compute_positive_fractions(model.metadata.class_labels, labels)
-        negatives, positives = weights * (1 - fractions), weights * fractions
-        compute_loss = _CLASSIFIER_LOSSES[model.metadata.objective.loss]
-        losses = positives * compute_loss(margins) + negatives * compute_loss(-margins)
+    if class_labels := model.metadata.class_labels:
+        labels = compute_positive_fractions(class_labels, labels)
         magnitudes = np.abs(margins).view(np.int64)
         histogram, key_shift = _build_histogram(
             np.where(margins < 0, -magnitudes, magnitudes),
-            [negatives, positives, weights * compute_sigmoid(margins)],
+            [weights * (1 - labels), weights * labels, weights * compute_sigmoid(margins)],
             max_bin_count,
         )
+    losses = weights * LOSS_PROPERTIES[model.metadata.objective.loss].compute_losses(
+        margins, labels
+    )
     return MetricSums(
         len(labels), float(weights.sum()), float(losses.sum()), model.penalty, histogram, key_shift
     )
@@ -132,10 +124,10 @@ def merge_metric_sums(
     )
 
 
-def validate_calibration_bins(loss: str, calibration_bins: int | None) -> None:
+def validate_calibration_bins(loss: Loss, calibration_bins: int | None) -> None:
     if calibration_bins is None:
         return
-    if loss not in PROBABILITY_LOSSES:
+    if not LOSS_PROPERTIES[loss].has_probabilities:
         raise InvalidInputError(f"--calibration-bins needs loss=logistic; the model has {loss}")
     if not 1 <= calibration_bins <= MAX_CALIBRATION_BIN_COUNT:
         raise InvalidInputError(
@@ -149,19 +141,22 @@ def report_metrics(
     """Return the fields of `evaluate`. A metric that needs an absent class is None."""
     if sums.row_count == 0:
         raise InvalidInputError("the input has no rows with a positive weight")
-    mean_loss = sums.loss_sum / sums.weight_sum
+    loss = LOSS_PROPERTIES[metadata.objective.loss]
     weight_sum, loss_sum = sums.get_training_sums()
-    common = {"row_count": sums.row_count, "objective": loss_sum / weight_sum + sums.penalty}
-    if not metadata.objective.has_classes:
-        return {**common, "rmse": math.sqrt(2 * mean_loss)}
+    fields: dict[str, Any] = {
+        "row_count": sums.row_count,
+        "objective": loss_sum / weight_sum + sums.penalty,
+        loss.metric_name: loss.compute_metric(sums.loss_sum / sums.weight_sum),
+    }
+    if not loss.has_classes:
+        return fields
     negatives, positives = sums.bins["negative_weight"], sums.bins["positive_weight"]
     pair_weight = float(positives.sum() * negatives.sum())
     ordered_pair_weight = float((positives * (np.cumsum(negatives) - negatives / 2)).sum())
-    auc = ordered_pair_weight / pair_weight if pair_weight else None
-    if not metadata.objective.has_probabilities:
-        return {**common, f"{metadata.objective.loss}_loss": mean_loss, "auc": auc}
-    ratio = report_calibration(sums.bins)["calibration_ratio"]
-    fields = {**common, "log_loss": mean_loss, "auc": auc, "calibration_ratio": ratio}
+    fields["auc"] = ordered_pair_weight / pair_weight if pair_weight else None
+    if not loss.has_probabilities:
+        return fields
+    fields["calibration_ratio"] = report_calibration(sums.bins)["calibration_ratio"]
     if calibration_bins is None:
         return fields
     parts = _split_histogram(sums.bins, calibration_bins)

@@ -1,19 +1,14 @@
 """The objective that a model minimizes, and the syntax of its penalties."""
 
 import math
-from typing import Literal, get_args
 
 import msgspec
 
 from dualgap.errors import InvalidInputError
+from dualgap.model.losses import LOSS_PROPERTIES, Loss
 from dualgap.schema.limits import MAX_MAGNITUDE
 
-Loss = Literal["logistic", "hinge", "squared"]
-LOSSES: tuple[Loss, ...] = get_args(Loss)
-# The losses whose labels are classes, and those whose margins are the logits of probabilities.
-# solver/losses has the other properties, which need Numba and which no reader of a model needs.
-CLASSIFICATION_LOSSES: tuple[Loss, ...] = ("logistic", "hinge")
-PROBABILITY_LOSSES: tuple[Loss, ...] = ("logistic",)
+LOSSES = tuple(LOSS_PROPERTIES)
 
 
 class Objective(msgspec.Struct, frozen=True):
@@ -26,11 +21,11 @@ class Objective(msgspec.Struct, frozen=True):
 
     @property
     def has_classes(self) -> bool:
-        return self.loss in CLASSIFICATION_LOSSES
+        return LOSS_PROPERTIES[self.loss].has_classes
 
     @property
     def has_probabilities(self) -> bool:
-        return self.loss in PROBABILITY_LOSSES
+        return LOSS_PROPERTIES[self.loss].has_probabilities
 
 
 def resolve_objective(

@@ -12,8 +12,8 @@ from dualgap.checkpoints.committed_state import read_block_lists
 from dualgap.checkpoints.stored_models import estimate_weight_count, read_weight_index
 from dualgap.errors import ConflictError, InvalidInputError, UnavailableError
 from dualgap.model.group_metrics import merge_groups
+from dualgap.model.losses import Loss, require_sampling_support
 from dualgap.model.metrics import merge_metric_sums
-from dualgap.model.objective import CLASSIFICATION_LOSSES, Loss
 from dualgap.operations.block_groups import SCAN_BATCH_SIZE, batch_blocks, measure_block
 from dualgap.operations.worker_calls import Worker, create_operation_id, run_hedged_operations
 from dualgap.operations.worker_operations import BlockMetrics, EvaluateVersion
@@ -45,9 +45,8 @@ def validate_dataset(
     )
     if not any(partition.summary.row_count for partition in dataset.partitions):
         raise InvalidInputError(f"dataset {name!r} has no rows")
-    is_sampled = any(part.negative_sampling_rate != 1 for part in dataset.partitions)
-    if is_sampled and loss not in CLASSIFICATION_LOSSES:
-        raise InvalidInputError("a negative sampling rate needs loss=logistic or loss=hinge")
+    if any(part.negative_sampling_rate != 1 for part in dataset.partitions):
+        require_sampling_support(loss)
 
 
 def compare_features(name: str, dataset: Dataset, model: FeatureSpecification) -> list[str]:

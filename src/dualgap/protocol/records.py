@@ -5,7 +5,7 @@ from typing import ClassVar, Literal
 
 import msgspec
 
-from dualgap.model.objective import Loss
+from dualgap.model.losses import Loss
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.rows.row_filter import RowFilter
 from dualgap.rows.row_identity import RowIdentity

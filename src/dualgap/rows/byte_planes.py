@@ -49,11 +49,6 @@ def decompress_frames(frames: Sequence[bytes | memoryview], byte_count: int) -> 
     raise InvalidInputError(f"compressed array is corrupt: it does not have {byte_count} bytes")
 
 
-def view_planes(array: NDArray[Any]) -> NDArray[np.uint8]:
-    """Return a matrix whose rows are the planes."""
-    return np.ascontiguousarray(array).view(np.uint8).reshape(-1, array.itemsize).T
-
-
 def merge_planes(planes: NDArray[np.uint8], dtype: DTypeLike, mask: int = 255) -> NDArray[Any]:
     """Return the array of consecutive planes. Plane k is 0, and omitted, unless mask has bit k."""
     width = np.dtype(dtype).itemsize

@@ -44,7 +44,8 @@ def evaluate_files(
     validate_sampling_rate(negative_sampling_rate)
     metrics.validate_calibration_bins(metadata.objective.loss, calibration_bins)
     if negative_sampling_rate != 1 and not metadata.objective.has_classes:
-        raise InvalidInputError("--negative-sampling-rate does not apply to the squared loss")
+        loss = metadata.objective.loss
+        raise InvalidInputError(f"--negative-sampling-rate does not apply to the {loss} loss")
     parts, groups, pending_row_count = list[MetricSums](), GroupSums(model, MAX_BIN_COUNT), 0
     for path in list_partition_files(list_locations(paths)):
         source = open_source(

@@ -7,7 +7,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
-from dualgap.model.objective import PROBABILITY_LOSSES, Loss, resolve_objective
+from dualgap.model.losses import LOSS_PROPERTIES, Loss, require_sampling_support
+from dualgap.model.objective import resolve_objective
 from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
 from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.records import Dataset, JobOptions, Partition
@@ -319,13 +320,11 @@ def _summarize_partitions(
             parts = list(interval_summaries[partition.block_list])
             factors = weighting.list_factors(partition)
         if (rate := partition.negative_sampling_rate) != 1:
-            if class_labels is None:
-                raise InvalidInputError(
-                    "a negative sampling rate needs loss=logistic or loss=hinge"
-                )
+            require_sampling_support(loss)
+            assert class_labels
             parts = [
                 add_sampling_offset(part, rate)
-                if loss in PROBABILITY_LOSSES
+                if LOSS_PROPERTIES[loss].has_probabilities
                 else correct_summary(part, class_labels, rate)
                 for part in parts
             ]

@@ -31,7 +31,7 @@ def list_probes(problem: Problem) -> tuple[DualRepair, ...]:
     then loses at most a quarter of that.
     """
     dual_mean = math.sqrt(problem.target_gap * problem.curvature)
-    if problem.class_labels is None:
+    if not problem.objective.has_classes:
         upper = _round_fraction(dual_mean, problem.scales.limit_scale * problem.scales.dual_unit)
         probes = [DualRepair(1.0, upper, 0.0), DualRepair(1.0, -upper, 0.0)]
     else:

@@ -3,7 +3,7 @@
 import abc
 from typing import ClassVar, NamedTuple
 
-from dualgap.model.objective import Loss
+from dualgap.model.losses import Loss
 from dualgap.rows.summary import RowSummary
 from dualgap.solver.parameters import DualRepair
 

@@ -1,6 +1,6 @@
 """Selects a loss by its name, or in a kernel by its code. Each kernel is for a row of weight 1."""
 
-from dualgap.model.objective import Loss
+from dualgap.model.losses import Loss
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.losses import classification, hinge, logistic, squared
 from dualgap.solver.losses.definition import LossDefinition
