@@ -1,6 +1,7 @@
 """Runs the steps of a test in an idle simulated cluster, and damages its servers."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -14,6 +15,7 @@ from tests.simulation.datasets import encode_partition
 from tests.simulation.network import LOST
 from tests.simulation.runner import POLL_SECONDS, Simulation, wait_until
 from tests.simulation.scenario import Scenario
+from tests.storage.support import inject_errors
 
 ENCODED = encode_partition("p2")
 SEGMENT = compute_digest(ENCODED.segment)
@@ -101,3 +103,20 @@ def create_idle_simulation(server_count=3):
     scenario = Scenario(0, server_count=server_count, activities=(), read_seconds=1000.0)
     simulation = Simulation(scenario)
     return simulation, simulation.cluster.list_machines("server")
+
+
+@contextlib.contextmanager
+def inject_read_errors(server, digest, restarts):
+    """Fail the reads of a blob's content, or those of its header during a restart."""
+    store = server.node._blob_service._store
+    entry = store.entries[digest]
+
+    def is_failing(name, offset, length):
+        failing_offset = entry.offset - restarts  # The header precedes the content.
+        return name == entry.file_name and offset <= failing_offset < offset + length
+
+    with inject_errors(store._disk, "read_file", is_failing):
+        if restarts:
+            store.__init__(store._disk)
+            store.load_index()
+        yield store

@@ -174,15 +174,19 @@ def test_migration_omits_a_server_whose_drain_only_the_root_records(are_all_drai
     operator.run_steps(restart_nodes)
 
 
+async def commit_to_first_server_as_earlier_release(operator):
+    await operator.start_machines(operator.machines)
+    await operator.stop_machines(operator.servers[1:])
+    await operator.commit_drains(True)
+    await stop_as_earlier_release(operator, has_witness_records=False)
+
+
 def test_root_of_an_earlier_release_survives_its_server_after_the_first_start():
     operator = Operator(1, 2)
     server, other_server = operator.servers
 
     async def replace_disk():
-        await operator.start_machines(operator.machines)
-        await operator.stop_machines([other_server])
-        await operator.commit_drains(True)
-        await stop_as_earlier_release(operator, has_witness_records=False)
+        await commit_to_first_server_as_earlier_release(operator)
         await operator.start_machines(operator.machines)
         await operator.stop_machines(operator.machines)
         for machine in operator.servers:
@@ -203,10 +207,7 @@ def test_root_that_is_lost_before_the_migration_has_a_remedy():
     server, other_server = operator.servers
 
     async def replace_disk():
-        await operator.start_machines(operator.machines)
-        await operator.stop_machines([other_server])
-        await operator.commit_drains(True)
-        await stop_as_earlier_release(operator, has_witness_records=False)
+        await commit_to_first_server_as_earlier_release(operator)
         disks = copy_disks([server])
         erase_disks(server)
         await operator.start_machines(operator.list_other_machines(server))

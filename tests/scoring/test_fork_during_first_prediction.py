@@ -10,7 +10,7 @@ import pytest
 import scipy.sparse
 
 from dualgap import ReadOptions
-from tests.client.session.programs import run_program
+from tests.client.session.programs import TRACING_FINDER, run_program
 from tests.formats.comparison import create_file_model, create_model
 from tests.known_issues import KnownIssueError, mark_known_issue
 
@@ -71,7 +71,6 @@ def test_child_scores_a_row(
 
 FILE_PROLOGUE = """
 import pickle
-from dualgap.runtime import fork_locks
 from dualgap import predict_files
 
 path, model = sys.argv[1], pickle.loads(bytes.fromhex(sys.argv[2]))
@@ -84,12 +83,6 @@ continue_in_child(os.fork)
 print("forked")
 """
 IMPORT_TRACE_PROGRAM = """
-class TracingFinder:
-    def find_spec(self, name, *_):
-        lock = getattr(sys.modules.get("numba.core.compiler_lock"), "global_compiler_lock", None)
-        if not (fork_locks._DELAYING_THREAD_IDS or (lock and lock.is_locked())):
-            print(name)
-
 sys.meta_path.insert(0, TracingFinder())
 assert list(predict_files(path, model))
 """
@@ -110,7 +103,7 @@ def test_file_scoring_imports_modules_only_while_forks_wait(tmp_path, suffix):
     if suffix in ("svm.gz", "npz"):
         model = create_model(np.ones(3))
     arguments = tmp_path / f"rows.{suffix}", pickle.dumps(model).hex()
-    assert run_program(FILE_PROLOGUE + IMPORT_TRACE_PROGRAM, *arguments) == ""
+    assert run_program(FILE_PROLOGUE + TRACING_FINDER + IMPORT_TRACE_PROGRAM, *arguments) == ""
 
 
 INTERRUPTED_PROGRAM = """

@@ -2,6 +2,8 @@
 
 import asyncio
 
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EXTENSIONS, Scenario, generate_scenario
@@ -36,3 +38,14 @@ def drop_messages_to_servers(cluster, machine):
     cluster.bus.rules.append(
         lambda source, target, _: LOST if source == machine.address and "server" in target else 0
     )
+
+
+async def restart_leader(simulation):
+    (machine,) = simulation.cluster.list_leaders()
+    machine.begin_outage(loses_power=False)
+    machine.end_outage()
+
+
+async def suspend_job(simulation):
+    options = JobOptions("urgent", "other", ("window",), gap=0.1, priority=1)
+    await simulation.client.send_change(api.SubmitJob(options))

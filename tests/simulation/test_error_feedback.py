@@ -10,6 +10,7 @@ from dualgap.training.attempt import Attempt
 from tests.simulation.backups import BACKUP_CONSTANTS
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
+from tests.simulation.support import restart_leader, suspend_job
 
 CONSTANTS = {
     "training.planning.MIN_SHARD_FEATURES": 4,
@@ -17,17 +18,6 @@ CONSTANTS = {
     "solver.controller.rules._MAX_PASS_COUNT": 1,
 }
 INTERRUPTED_ROUND, ROUND_COUNT = 4, 9
-
-
-async def restart_leader(simulation):
-    (machine,) = simulation.cluster.list_leaders()
-    machine.begin_outage(loses_power=False)
-    machine.end_outage()
-
-
-async def suspend_job(simulation):
-    options = JobOptions("urgent", "other", ("window",), gap=0.1, priority=1)
-    await simulation.client.send_change(api.SubmitJob(options))
 
 
 def run_job(monkeypatch, omitted_rounds, interrupt_job=None, has_backups=False, **job_options):

@@ -9,20 +9,10 @@ from dualgap.protocol.records import JobOptions
 from dualgap.training.attempt import Attempt
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
+from tests.simulation.support import restart_leader, suspend_job
 
 
-async def restart_leader(simulation):
-    (machine,) = simulation.cluster.list_leaders()
-    machine.begin_outage(loses_power=False)
-    machine.end_outage()
-
-
-async def run_higher_priority_job(simulation):
-    options = JobOptions("urgent", "other", ("window",), gap=0.1, priority=1)
-    await simulation.client.send_change(api.SubmitJob(options))
-
-
-@pytest.mark.parametrize("interrupt_job", [None, restart_leader, run_higher_priority_job])
+@pytest.mark.parametrize("interrupt_job", [None, restart_leader, suspend_job])
 def test_every_fifth_model_is_evaluated_and_published(monkeypatch, interrupt_job):
     """interrupt_job stops the runner after round 4, which follows two unevaluated models."""
     accept_report, run_round, blocked_runners = Attempt.accept_report, JobRunner._run_round, []

@@ -9,6 +9,15 @@ from dualgap import ReadOptions, create_job_options
 from dualgap.schema.specification import TargetColumns
 
 
+def train_on_file(client, model, path, read_options, **options):
+    job_options = create_job_options(model, (), **options)
+    client.submit_job(job_options, path, read_options)
+    client.wait_for_job(job_options.job_id)
+    metadata = client.download_model(model).metadata
+    assert metadata.job == job_options.job_id
+    return metadata
+
+
 @pytest.mark.parametrize("warm_start", [False, True])
 def test_training_file_keeps_its_target_columns(shared_client, tmp_path, unique_name, warm_start):
     training, holdout = paths = tmp_path / "training.parquet", tmp_path / "holdout.parquet"
@@ -19,11 +28,7 @@ def test_training_file_keeps_its_target_columns(shared_client, tmp_path, unique_
         pq.write_table(pa.table(columns), path)
 
     def train_model(read_options, **options):
-        job_options = create_job_options(unique_name, (), **options)
-        shared_client.submit_job(job_options, training, read_options)
-        shared_client.wait_for_job(job_options.job_id)
-        metadata = shared_client.download_model(unique_name).metadata
-        assert metadata.job == job_options.job_id
+        metadata = train_on_file(shared_client, unique_name, training, read_options, **options)
         return metadata.specification.target_columns, metadata.weight_sum
 
     holdout_options = ReadOptions(label_column="converted", weight_column="revenue")
@@ -48,11 +53,7 @@ def test_libsvm_holdout_keeps_the_columns_of_a_warm_start(shared_client, tmp_pat
     shared_client.import_files(unique_name, holdout)
 
     def train_model(read_options, **options):
-        job_options = create_job_options(unique_name, (), **options)
-        shared_client.submit_job(job_options, training, read_options)
-        shared_client.wait_for_job(job_options.job_id)
-        metadata = shared_client.download_model(unique_name).metadata
-        assert metadata.job == job_options.job_id
+        metadata = train_on_file(shared_client, unique_name, training, read_options, **options)
         return metadata.specification.target_columns, metadata.specification.vector_column
 
     expected = TargetColumns("clicked", "count"), "scaled"

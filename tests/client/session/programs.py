@@ -30,6 +30,16 @@ def start_blocked_thread(target):
 
 is_blocked = threading.Event()
 """
+# Prints each module that is imported while a fork would not wait.
+TRACING_FINDER = """
+from dualgap.runtime import fork_locks
+
+class TracingFinder:
+    def find_spec(self, name, *_):
+        lock = getattr(sys.modules.get("numba.core.compiler_lock"), "global_compiler_lock", None)
+        if not (fork_locks._DELAYING_THREAD_IDS or (lock and lock.is_locked())):
+            print(name)
+"""
 
 
 def run_program(program, *arguments):

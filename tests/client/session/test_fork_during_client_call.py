@@ -2,17 +2,10 @@
 
 import pytest
 
-from tests.client.session.programs import run_program
+from tests.client.session.programs import TRACING_FINDER, run_program
 
 PROGRAM = """
 import numpy as np
-from dualgap.runtime import fork_locks
-
-class TracingFinder:
-    def find_spec(self, name, *_):
-        lock = getattr(sys.modules.get("numba.core.compiler_lock"), "global_compiler_lock", None)
-        if not (fork_locks._DELAYING_THREAD_IDS or (lock and lock.is_locked())):
-            print(name)
 
 url, name, directory = sys.argv[1:]
 sys.meta_path.insert(0, TracingFinder())
@@ -32,4 +25,4 @@ with Client(url) as client:
 def test_client_imports_modules_only_while_forks_wait(shared_cluster, unique_name, tmp_path, host):
     (tmp_path / "rows.svm").write_text("1 1:2\n0 1:3\n")
     url = shared_cluster.urls[0].replace("127.0.0.1", host)
-    assert run_program(PROGRAM, url, unique_name, tmp_path).split() == []
+    assert run_program(TRACING_FINDER + PROGRAM, url, unique_name, tmp_path).split() == []

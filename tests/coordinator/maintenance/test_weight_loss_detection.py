@@ -9,8 +9,13 @@ from msgspec.structs import replace
 from dualgap.errors import LostRecordError, UnavailableError
 from dualgap.protocol import api
 from dualgap.storage.blob_messages import VerifyBlob
-from tests.coordinator.support import create_simulation, remove_blob, run_steps, train_model
-from tests.storage.support import inject_errors
+from tests.coordinator.support import (
+    create_simulation,
+    inject_read_errors,
+    remove_blob,
+    run_steps,
+    train_model,
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -58,17 +63,7 @@ def test_weights_with_read_errors_are_not_lost(monkeypatch, grace_seconds, resta
         promotion = api.PromoteVersion("served", "model", "certified")
         with ExitStack() as stack:
             for server in servers:
-                store = server.node._blob_service._store
-                entry = store.entries[version.weights]
-
-                def is_failing(name, offset, length, entry=entry):
-                    failing_offset = entry.offset - restarts  # The header precedes the content.
-                    return name == entry.file_name and offset <= failing_offset < offset + length
-
-                stack.enter_context(inject_errors(store._disk, "read_file", is_failing))
-                if restarts:
-                    store.__init__(store._disk)
-                    store.load_index()
+                store = stack.enter_context(inject_read_errors(server, version.weights, restarts))
                 await client.network.call(server.address, VerifyBlob(version.weights), 5.0)
                 assert version.weights not in store.entries
             assert version in await send_request(api.ListVersions("model", version.version))

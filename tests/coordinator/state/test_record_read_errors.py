@@ -8,8 +8,7 @@ import pytest
 from dualgap.protocol import api
 from dualgap.protocol.records import JobArchive
 from dualgap.runtime.tasks import TaskCache
-from tests.coordinator.support import create_simulation, run_steps, train_model
-from tests.storage.support import inject_errors
+from tests.coordinator.support import create_simulation, inject_read_errors, run_steps, train_model
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -24,16 +23,7 @@ def test_deletion_keeps_a_job_archive_with_read_errors(monkeypatch, restarts):
         await asyncio.sleep(30.0)  # Compaction would move the blob away from the failing offset.
         with ExitStack() as stack:
             for server in servers:
-                store = server.node._blob_service._store
-
-                def is_failing(name, offset, length, entry=store.entries[digest]):
-                    failing_offset = entry.offset - restarts  # The header precedes the content.
-                    return name == entry.file_name and offset <= failing_offset < offset + length
-
-                stack.enter_context(inject_errors(store._disk, "read_file", is_failing))
-                if restarts:
-                    store.__init__(store._disk)
-                    store.load_index()
+                store = stack.enter_context(inject_read_errors(server, digest, restarts))
                 assert await store.read_blobs([digest]) == []
             cluster = simulation.cluster
             cluster.machines["coordinator-0"].node.reader._records[JobArchive] = TaskCache(2)

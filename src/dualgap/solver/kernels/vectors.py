@@ -7,7 +7,7 @@ The right operand of an operator may be a scalar, which is converted to the type
 
 import operator
 from collections.abc import Callable, Iterable
-from typing import Any, TypeAlias
+from typing import Any
 
 from llvmlite import ir
 from numba import types
@@ -26,7 +26,6 @@ from dualgap.runtime.kernels import compile_inline_kernel
 from dualgap.solver.kernels.arrays import Floats
 
 LANE_COUNT = 8
-Vector: TypeAlias = Any
 _define_intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic(
     prefer_literal=True
 )
