@@ -10,9 +10,15 @@ import dualgap
 from tests.ingest.support import start_worker_disks
 
 
-def pytest_configure():
-    """Idle threads of BLAS and of etcd would spin on the cores of other tests."""
+def pytest_configure(config):
+    config.addinivalue_line("markers", "slow: omitted by `make test-unit`")
+    # Idle threads of BLAS and of etcd would spin on the cores of other tests.
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1", GOMAXPROCS="1")
+
+
+def pytest_itemcollected(item):
+    if {"shared_cluster", "running_disks"} & set(item.fixturenames):
+        item.add_marker(pytest.mark.slow)
 
 
 def pytest_collection_finish():

@@ -190,6 +190,7 @@ def check_accepted_column(directory, tables, values):
             assert_margins(typed_scorers, model, margins)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(len(CHUNK_BYTE_COUNTS)))
 @pytest.mark.parametrize("column_name", ACCEPTED_COLUMNS | REFUSED_COLUMNS)
 def test_value_has_one_key_or_is_refused_everywhere(tmp_path, monkeypatch, column_name, seed):

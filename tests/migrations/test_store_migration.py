@@ -204,7 +204,7 @@ def test_root_of_an_earlier_release_survives_its_server_after_the_first_start():
 def test_root_that_is_lost_before_the_migration_has_a_remedy():
     """Releases 0.1.0 and 0.2.0 stored the root on one server only."""
     operator = Operator(1, 2)
-    server, other_server = operator.servers
+    server = operator.servers[0]
 
     async def replace_disk():
         await commit_to_first_server_as_earlier_release(operator)

@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from dualgap.errors import InvalidInputError
 from dualgap.model.model_file import decode_model
 
@@ -9,6 +11,7 @@ from dualgap.model.model_file import decode_model
 HEADER_BYTE_COUNT = 600
 
 
+@pytest.mark.slow
 def test_flipped_bit_is_invalid_input(shared_client, unique_name, tmp_path):
     (tmp_path / "rows.svm").write_text("1 1:1\n0 2000:1\n")
     shared_client.import_files(unique_name, tmp_path / "rows.svm")

@@ -14,6 +14,8 @@ from tests.client.session.programs import TRACING_FINDER, run_program
 from tests.formats.comparison import create_file_model, create_model
 from tests.known_issues import KnownIssueError, mark_known_issue
 
+pytestmark = pytest.mark.slow
+
 PROGRAM = """
 import dualgap
 

@@ -37,6 +37,7 @@ def test_bounds_are_true_and_approach_the_optimum(loss, l1, l2, has_intercept):
     assert job.best_dual > 0.99 * optimum
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("trait", TRAITS)
 @pytest.mark.parametrize("loss", LOSSES)
 def test_bounds_are_true_on_unusual_rows(loss, trait):

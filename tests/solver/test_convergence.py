@@ -26,6 +26,8 @@ from dualgap.solver.controller.tuning import Constant, Tuning
 from dualgap.solver.parameters import StepKind
 from tests.solver.problems import generate_rows
 
+pytestmark = pytest.mark.slow
+
 LARGE_INPUTS = (
     "two timestamps in seconds",
     "999999999 in the same rows",

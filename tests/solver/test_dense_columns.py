@@ -11,6 +11,8 @@ from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense.lattice import find_integer_combination
 from tests.known_issues import KnownIssueError, mark_known_issue
 
+pytestmark = pytest.mark.slow
+
 WIDE_ROWS = [
     {1: 1.04, 2: 0.02, 3: 0.67, 6: -0.14, 9: -0.76, 12: -0.12, 18: -1.33},
     {4: 0.57, 5: 0.14, 8: -0.35, 11: 0.6, 13: -0.67, 17: -1.2, 20: 1.22},

@@ -4,6 +4,7 @@ A change of the solver that ends them sooner fails here, instead of in a race of
 """
 
 import numpy as np
+import pytest
 
 from dualgap.cli.main import main
 from dualgap.formats.readers import ReadOptions, read_rows
@@ -14,6 +15,8 @@ from tests.coordinator.web.helpers import ENDLESS_OPTIONS
 from tests.faults.conftest import CLICK_OPTIONS, FEATURE_COUNT, WORKER_COUNT
 from tests.faults.scenario import ENDLESS_OPTIONS as FAULT_OPTIONS
 from tests.solver.random_jobs import Data, Job
+
+pytestmark = pytest.mark.slow
 
 ROUND_COUNT = 2000
 

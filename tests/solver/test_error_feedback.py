@@ -56,6 +56,7 @@ def test_backup_tasks_for_other_workers_in_each_pass_cost_at_most_one_round(monk
     assert count_rounds(2) <= count_rounds(0) + 1
 
 
+@pytest.mark.slow
 def test_interrupting_the_same_workers_costs_less_than_waiting_for_them():
     max_round_count = fault_table.SLOWDOWN * count_click_rounds("Undisturbed")
     assert count_click_rounds("Same speeds") < max_round_count

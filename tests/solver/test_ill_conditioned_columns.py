@@ -30,6 +30,8 @@ from dualgap.rows.matrices import create_rows
 from tests.solver.precise_solvers import solve_precisely, solve_standardized
 from tests.solver.problems import compute_objective, generate_rows
 
+pytestmark = pytest.mark.slow
+
 SENTINEL = 999999999.0
 INPUTS = {
     "microseconds": lambda: generate_events(1, 1e6, False, 200),

@@ -9,6 +9,8 @@ from dualgap.model.objective import Objective
 from dualgap.rows.matrices import create_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
+pytestmark = pytest.mark.slow
+
 MAX_ROUND_COUNT = 1500
 
 

@@ -12,6 +12,8 @@ from dualgap.rows.matrices import create_rows
 from dualgap.solver.dense.algebra import compute_factor, solve_proximal_problem
 from tests.known_issues import KnownIssueError, mark_known_issue
 
+pytestmark = pytest.mark.slow
+
 MAX_ROUND_COUNT = 1500
 
 

@@ -1,7 +1,11 @@
 """The lasso of docs/convergence.md, when each of many workers has the rows of a few advertisers."""
 
+import pytest
+
 from benchmarks.round_table import CASES, create_case_job, create_settings
 from benchmarks.simulation import count_rounds, generate_partitions
+
+pytestmark = pytest.mark.slow
 
 LASSO = next(case for case in CASES if case.name.startswith("lasso"))
 

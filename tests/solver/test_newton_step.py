@@ -129,6 +129,7 @@ def test_logistic_l2_job_delays_its_sample(monkeypatch, is_large, expected_pass)
     assert np.flatnonzero(fractions).tolist() == [expected_pass]
 
 
+@pytest.mark.slow
 def test_lasso_needs_the_newton_step_for_its_rounds(monkeypatch):
     settings = create_settings(LASSO, 100_000, partition_key="region", seed=11)
     partitions = dict(enumerate(generate_partitions(settings)))

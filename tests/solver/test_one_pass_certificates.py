@@ -62,6 +62,7 @@ def check_random_job(seed):
     return count + check_job(warm, lambda: warm.run_faulty_round(random))
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("probe_every_pass")
 @pytest.mark.parametrize("first_seed", range(9))
 def test_next_duals_give_true_bounds_with_absent_and_slow_workers(first_seed):

@@ -7,6 +7,8 @@ import pytest
 from benchmarks.round_table import CASES, create_case_job, create_settings
 from benchmarks.simulation import count_rounds, generate_partitions
 
+pytestmark = pytest.mark.slow
+
 WORKER_COUNT, MAX_ROUND_COUNT = 20, 100
 
 

@@ -20,6 +20,8 @@ from dualgap.storage.digests import compute_digest
 from dualgap.storage.placement import ServerInfo, ServerSet
 from tests.transport.echo_service import open_network, open_service, run_on_uvloop
 
+pytestmark = pytest.mark.slow
+
 TIMEOUT = 3.0
 PACKET_SIZE, PACKET_SECONDS = 100, 0.05
 CONTENT = bytes(140 * PACKET_SIZE)
