@@ -9,10 +9,10 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 
 | File | Subject | Status |
 |---|---|---|
-| [method.md](method.md) | One controller for real and generated data | Current, except for absent workers |
+| [method.md](method.md) | One controller for real and generated data | Current, except for absent workers: error-feedback.md. newton-step.md adds a step |
 | [error-feedback.md](error-feedback.md) | Rounds with slow, absent and lost workers, and after suspensions | Current |
 | [newton-step.md](newton-step.md) | The leader's Newton step on the frequent features, and the `rho` that it allows | Current |
-| [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current, except for the payloads: feature-sets.md |
+| [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | The dense block and incremental warm starts are current. Rows and threads: replaced by row-pass.md. Payloads and shards: by feature-sets.md and shard-state.md |
 | [exchange-formats.md](exchange-formats.md) | A design for shards, payloads, duals and certificates around the row engine | Built with changes, which its first table lists |
 | [shard-state.md](shard-state.md) | Format 5 of a shard's state, its roundings, its step and its placement | Current |
 | [audit-at-scale.md](audit-at-scale.md) | Why the audit on 16 workers did not end, and its pipeline | Current |
@@ -29,7 +29,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [packed-blocks.md](packed-blocks.md) | The layouts, dictionaries and numberings that were measured for it | Record |
 | [negative-sampling.md](negative-sampling.md) | Calibration with negative sampling | Current |
 | [unreachable-gaps.md](unreachable-gaps.md) | Gaps that cannot be certified | Current |
-| [solver-formats.md](solver-formats.md) | Fixed point, quantization and certificates | Current, except the model payload and the intercept: round-engine.md |
+| [solver-formats.md](solver-formats.md) | Fixed point, quantization and certificates | Exact sums and grids are current. The model payload: replaced by feature-sets.md. The intercept: by round-engine.md. Records: by row-pass.md |
 | [worker-compute.md](worker-compute.md) | The local pass, second attempt | Replaced by row-kernels.md, and then by row-pass.md |
 | [solver-kernel.md](solver-kernel.md) | The local pass, first attempt | Replaced by worker-compute.md |
 | [controller.md](controller.md) | The controller of 0.1.0 | Replaced by method.md |
@@ -47,8 +47,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | File | Subject | Status |
 |---|---|---|
 | [backup-passes.md](backup-passes.md) | Forecasts from progress, and backup tasks that take steps | Current |
-| [tasks.md](tasks.md) | The deadline of an attempt, and backup tasks for a late worker's rows | Current, except for what backup-passes.md replaces |
-| [shares.md](shares.md) | Shares, evictions, spare copies and which blocks move | Current |
+| [tasks.md](tasks.md) | The deadline of an attempt, and backup tasks for a late worker's rows | Backup tasks for scans are current. Time limits: replaced by backup-passes.md |
+| [shares.md](shares.md) | Shares, evictions, spare copies and which blocks move | Current, except for the early move from 16 owners on: backup-passes.md |
 | [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Stripes are current; the rest is replaced by shares.md and tasks.md |
 | [concurrent-jobs.md](concurrent-jobs.md) | Several jobs at once: state, admission, priorities and measurements | Current |
 | [job-queue.md](job-queue.md) | Priorities and penalty selection | Priorities are replaced by concurrent-jobs.md; the rest is current |
@@ -67,10 +67,10 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [root-register.md](root-register.md) | The root pointer on etcd and SQLite | Current for etcd. Durability with SQLite: replaced by one-durability-protocol.md |
 | [five-voters.md](five-voters.md) | Five witnesses and etcd members | Current, but the ballots that it calls not built now exist |
 | [cluster-identity.md](cluster-identity.md) | Refusing nodes of another cluster | Current |
-| [stored-weights.md](stored-weights.md) | Stored weights, their migration and the audit | Current |
+| [stored-weights.md](stored-weights.md) | Stored weights, their migration and the audit | The format and the migration are current. Downloads: replaced by model-delivery.md. The audit: by feature-space.md and audit-at-scale.md |
 | [refresh-import.md](refresh-import.md) | The import and the planning of a refresh, shared files, and the leader's stalls | Current |
 | [model-delivery.md](model-delivery.md) | How readers get a large model: stripes, kernels, and changes that servers compute on request | Current |
-| [sparse-models.md](sparse-models.md) | A model in memory, its files, and the memory limits of nodes | Current |
+| [sparse-models.md](sparse-models.md) | A model in memory, its files, and the memory limits of nodes | Current, except for segments and the loader: model-delivery.md |
 | [transport.md](transport.md) | Framing and TLS | Current |
 | [protocol-version.md](protocol-version.md) | One protocol version, which refuses old programs | Current |
 | [bulk-transfer.md](bulk-transfer.md) | Congested connections | Current |
@@ -80,15 +80,15 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 
 | File | Subject | Status |
 |---|---|---|
-| [input.md](input.md) | Readers, blocks and the generator | Current, except for blocks: packed-blocks-format.md |
+| [input.md](input.md) | Readers, blocks and the generator | Current, except for blocks (packed-blocks-format.md) and the hashing of cells (import-speed.md) |
 | [table-input.md](table-input.md) | Keys of values, and column roles | Current for roles. Its keys are those of hashing versions before 4 |
 | [hashing-version-4.md](hashing-version-4.md) | Column types, and keys that never reinterpret text | Current |
-| [hashing-trial.md](hashing-trial.md) | Hashing version 4 and the upgrade in hourly pipelines | Current. Two open finds are closed by changing-columns.md |
-| [hashing-conformance.md](hashing-conformance.md) | Checking hashing version 4 from its page alone | Current |
+| [hashing-trial.md](hashing-trial.md) | Hashing version 4 and the upgrade in hourly pipelines | Record. Two open finds are closed by changing-columns.md |
+| [hashing-conformance.md](hashing-conformance.md) | Checking hashing version 4 from its page alone | Record |
 | [selections.md](selections.md) | Extra labels, attributes and `--where` | Current |
 | [event-time.md](event-time.md) | `--time-column`, `--window` and half-lives in hours | Current |
 | [changing-columns.md](changing-columns.md) | `--feature-columns`, and adding a column or a cross | Current |
-| [scale-trial.md](scale-trial.md) | Sparse models, the feature sketch and changing columns on running clusters | Current |
+| [scale-trial.md](scale-trial.md) | Sparse models, the feature sketch and changing columns on running clusters | Record |
 | [scoring-without-weights.md](scoring-without-weights.md) | The layout of a scored file | Current |
 | [files-of-other-tools.md](files-of-other-tools.md) | Side files, and gaps of pyarrow's S3 client | Current |
 | [repeated-walks.md](repeated-walks.md) | Listing directories while files move | Current |
@@ -97,9 +97,9 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [row-identity.md](row-identity.md) | Equal files, prefixes and shared runs of rows | Current |
 | [import-pipeline.md](import-pipeline.md) | Dictionaries, the encoder, parts of files, small files, and erasure coding | Current |
 | [import-speed.md](import-speed.md) | The kernels that split text, hash cells and sort rows | Current |
-| [import-trial.md](import-trial.md) | The rules of an import in hourly pipelines | Current |
+| [import-trial.md](import-trial.md) | The rules of an import in hourly pipelines | Record |
 | [import-tests.md](import-tests.md) | The model test of imports, and the tests that it replaces | Current |
-| [import.md](import.md) | One commit per import, identity, parser processes | Current, except for threads and large files: import-pipeline.md |
+| [import.md](import.md) | One commit per import, identity, parser processes | One commit and the parser processes are current. Identity: replaced by import-decision.md and row-identity.md. Threads and large files: by import-pipeline.md |
 | [stored-rows.md](stored-rows.md) | Replacing and deleting rows | Current for deleted rows on workers. Replacement: replaced by import-decision.md |
 | [data-movement.md](data-movement.md) | Bytes moved by imports, reads and audits | Current, except for bytes per row, large files and the audit: import-pipeline.md, feature-space.md |
 | [pipeline.md](pipeline.md) | The time from files to a model, outside the solver | Current, except for the load of rows: worker-cache.md |
@@ -108,7 +108,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 
 | File | Subject | Status |
 |---|---|---|
-| [client.md](client.md) | Failover, start-up and the estimators | Current |
+| [client.md](client.md) | Failover, start-up and the estimators | Current, except for the audit: audit-at-scale.md |
 | [local-cluster.md](local-cluster.md) | The launcher of a local cluster | Current |
 | [container-limits.md](container-limits.md) | CPU quotas, a read-only kernel cache and fixed ports | Current |
 | [monitoring.md](monitoring.md) | The read path, metrics and the dashboard | Current |
@@ -136,10 +136,10 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [baseline.md](baseline.md) | The first working version, 76ed1a2 | Record |
 | [peers.md](peers.md) | One machine, against other solvers | Record |
 | [scale.md](scale.md) | Hundreds of machines, with the solver of 0.1.0 | Record |
-| [worker-load.md](worker-load.md) | One worker's load on the row engine, and the ranked bottlenecks of a refresh | Current |
+| [worker-load.md](worker-load.md) | One worker's load on the row engine, and the ranked bottlenecks of a refresh | Record |
 | [target-size.md](target-size.md) | The main job at the target size: each step beside its limit, its tail, and what the machines did | Current |
 | [brief-size.md](brief-size.md) | The brief's size on 16 workers, with three losses | Current |
-| [proxy-baselines.md](proxy-baselines.md) | The baselines of the two one-machine proxies, and how faults are scheduled | Current |
+| [proxy-baselines.md](proxy-baselines.md) | The baselines of the two one-machine proxies, and how faults are scheduled | The method is current. Its figures are a record |
 | [raw-log-generator.md](raw-log-generator.md) | Raw hourly logs, and the benchmark of the main job | Current |
 | [performance-0.1.0.md](performance-0.1.0.md) | Performance of 0.1.0 | Record |
 | [interfaces.md](interfaces.md) | A first use, and the cost of each feature | Record |

@@ -26,7 +26,7 @@ library can do. Times are from eight cores of a shared virtual machine, with Pyt
 | Numba's function ids are random | The process | Two cached closures were [linked as one](compile-time.md#two-closures-were-linked-as-one) |
 | A fork holds Numba's compiler lock | The process | A child that inherits it locked hangs in its first prediction |
 
-- `sys.modules["pandas"] = None` is the documented way to fail an import, and was tried. Cython's import returns that `None`, so pyarrow raised
+- `sys.modules["pandas"] = None` is the documented way to fail an import, and [failed again](pipeline.md#wrong-guesses). Cython's import returns that `None`, so pyarrow raised
   `AttributeError: 'NoneType' object has no attribute '__version__'` in every CSV import.
 - `NUMBA_CACHE_DIR` with a digest of the source, or `NUMBA_CACHE_LOCATOR_CLASSES`, would fix only the stale code, and would also move the user's own kernels.
 - The dependency now has an upper bound, because these classes are private. Raise it when `tests/runtime` passes with the next Numba.
@@ -39,6 +39,7 @@ the finalization. The finalizer of dualgap's handler then blocks each loop's thr
 
 ## One retry loop
 
-`retry_operation` takes a policy that maps an error and the attempt's duration to a delay. Requests, the root register, SQLite and conflicts use it,
+`retry_operation` takes a policy that maps an error and the attempt's duration to a delay. Requests, the root register, SQLite, conflicts and a node's join use it,
 with their former delays, so every seed of the simulator keeps its history. `tenacity` would need the injected clock and sleep, and the same policies, so it would save only the loop's eight lines.
-The reader of object stores keeps its own loop, because it is a synchronous generator that resumes in the middle.
+The reader of object stores keeps its own loop, because it is a synchronous generator that resumes in the middle. So does a worker's call of a shard,
+which a move of that shard interrupts.

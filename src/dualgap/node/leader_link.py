@@ -42,6 +42,7 @@ from dualgap.node.reachability import list_reachable_nodes
 from dualgap.node.readiness import CheckReadiness, require_ready_role
 from dualgap.protocol.api import Role
 from dualgap.runtime.concurrency import Notifier, gather_results, get_loop_time
+from dualgap.runtime.retries import retry_operation
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.transport.calls import Access, Request
@@ -253,18 +254,17 @@ class LeaderLink:
         is_worker = self.identity.role == "worker"
         max_delay = MAX_WORKER_JOIN_DELAY_SECONDS if is_worker else MAX_JOIN_DELAY_SECONDS
         warning_time = get_loop_time() + JOIN_WARNING_SECONDS
-        while True:
-            try:
-                return await run_step()
-            except UnavailableError as error:
-                self.join_error = str(error)
-                if get_loop_time() >= warning_time:
-                    logger.warning("join_delayed error=%r", str(error))
-                    warning_time = get_loop_time() + JOIN_WARNING_SECONDS
-            delay = max(
-                MIN_JOIN_DELAY_SECONDS, JOIN_BACKOFF_FRACTION * (get_loop_time() - start_time)
-            )
-            await asyncio.sleep(min(max_delay, delay) * (1 - self._jitter / 2))
+
+        def compute_delay(error: UnavailableError, _: float) -> float:
+            nonlocal warning_time
+            self.join_error = str(error)
+            if get_loop_time() >= warning_time:
+                logger.warning("join_delayed error=%r", str(error))
+                warning_time = get_loop_time() + JOIN_WARNING_SECONDS
+            delay = JOIN_BACKOFF_FRACTION * (get_loop_time() - start_time)
+            return min(max_delay, max(MIN_JOIN_DELAY_SECONDS, delay)) * (1 - self._jitter / 2)
+
+        await retry_operation(run_step, UnavailableError, compute_delay)
 
     async def _find_coordinator(self) -> None:
         await self._discover_nodes()
