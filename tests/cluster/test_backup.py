@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md: backup, restore, and the restarts of a rolling upgrade."""
+"""Copying and restoring the data directories, and the restarts of a rolling upgrade."""
 
 import shutil
 

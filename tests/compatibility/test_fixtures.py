@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from dualgap import load_model, predict_files
+from dualgap import Client, LocalCluster, load_model, predict_files
 from dualgap.model.linear_model import ModelMetadata
 from tests.client.interception import substitute_version
 from tests.compatibility.stored_clusters import (
@@ -144,3 +144,16 @@ def test_warm_start_uses_the_stored_model(client, fixture_directory):
         return next(version.gap for version in versions if version.gap is not None)
 
     assert get_first_gap(version.job) < get_first_gap("finished-cold") / 10
+
+
+def test_restored_backup_has_the_stored_data(fixture_directory, tmp_path):
+    """The backup precedes the first import or job, which would migrate the stored dataset."""
+    with open_copy(fixture_directory, tmp_path) as client:
+        client.create_backup(tmp_path / "backups")
+    with LocalCluster.start(None, 2) as cluster, Client(cluster.urls, retry_timeout=60) as client:
+        client.restore_backup(tmp_path / "backups")
+        wait_until(lambda: all(version.weights for version in client.list_versions()))
+        for record in list_finished_records(fixture_directory):
+            assert_stored_model(client, record)
+        test_active_jobs_finish(client, fixture_directory)
+        test_warm_start_uses_the_stored_model(client, fixture_directory)

@@ -38,6 +38,8 @@ COMMANDS = {
     "job": "list, show or cancel jobs",
     "version": "list, show, pin or unpin a model's versions",
     "model": "list, load, protect, retain or delete models",
+    "backup": "copy a running cluster's data to a directory or a URI, or prune its backups",
+    "restore": "fill an empty cluster from a backup",
     "node": "drain or undrain a node, or declare a server lost",
     "cluster": "start, inspect or stop a cluster on this machine",
     "coordinator": "run a coordinator, which serves the HTTP API and, as the leader, the rounds",

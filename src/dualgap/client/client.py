@@ -14,6 +14,8 @@ from typing import TYPE_CHECKING, Any, Self
 import numpy as np
 from msgspec import structs
 
+from dualgap.client.backups.store import Backup, BackupStore
+from dualgap.client.backups.transfers import create_backup, restore_backup
 from dualgap.client.datasets.accepted_overlaps import accept_overlap
 from dualgap.client.datasets.deletions import DeletionResult, delete_partitions
 from dualgap.client.datasets.imports import ImportOptions, import_sources
@@ -425,6 +427,29 @@ class Client:
                 self._connection, model, str(version), dataset, calibration_bins, query
             )
         )
+
+    def create_backup(self, uri: AnyLocation, *, full: bool = False) -> Backup:
+        """Run `dualgap backup`. With full, reuse no file of an earlier backup at uri."""
+        return self._run_coroutine(create_backup(self._connection, BackupStore(uri), full))
+
+    def restore_backup(self, uri: AnyLocation, backup_id: str | None = None) -> Backup:
+        """Fill this empty cluster from a backup, by default the newest, or change nothing."""
+        return self._run_coroutine(restore_backup(self._connection, BackupStore(uri), backup_id))
+
+    @staticmethod
+    def list_backups(uri: AnyLocation) -> list[Backup]:
+        """Return the complete backups, oldest first. A damaged one is logged and omitted."""
+        return BackupStore(uri).list_backups()
+
+    @staticmethod
+    def verify_backup(uri: AnyLocation, backup_id: str | None = None) -> Backup:
+        """Read a backup, by default the newest, and raise if it is incomplete or corrupt."""
+        return BackupStore(uri).verify_backup(backup_id)
+
+    @staticmethod
+    def prune_backups(uri: AnyLocation, keep_last: int) -> list[str]:
+        """Delete all but the last keep_last complete backups, and return their ids."""
+        return BackupStore(uri).prune_backups(keep_last)
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Reply]) -> Reply:
         return self._loop.run_coroutine(coroutine)

@@ -16,6 +16,7 @@ from dualgap.coordinator.maintenance.file_workers import FileWorkers
 from dualgap.coordinator.maintenance.garbage_collector import GarbageCollector
 from dualgap.coordinator.maintenance.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
+from dualgap.coordinator.maintenance.snapshot_leases import SnapshotLeases
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.state.term import TICK_SECONDS, Term
 from dualgap.coordinator.submission_queue import SubmissionQueue
@@ -26,7 +27,7 @@ from dualgap.migrations.identity_migration import IdentityMigration
 from dualgap.migrations.weight_migration import migrate_weights
 from dualgap.node.duplicate_nodes import require_stopped_process
 from dualgap.node.leader_link import WORKER_DISCOVERY_SECONDS
-from dualgap.protocol import api
+from dualgap.protocol import api, snapshots
 from dualgap.runtime.concurrency import gather_results, get_loop_time, map_concurrently
 from dualgap.scheduling.throughput import SLOW_SHARE
 from dualgap.storage.maintenance import MaintenanceReport
@@ -43,11 +44,13 @@ _CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable
     api.ConfigureModel: Operations.configure_model,
     api.DeleteModel: Operations.delete_model,
     api.DrainNode: Operations.drain_node,
+    snapshots.RestoreRoot: Operations.restore_root,
 }
 LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys([api.GetStatus, api.GetJob], Access.READER),
     **dict.fromkeys([api.OpenImport, api.AnnounceBlocks, api.CloseImport], Access.OPERATOR),
     **dict.fromkeys([api.HashOldPartitions, api.ListCachedBlocks], Access.OPERATOR),
+    **dict.fromkeys([snapshots.TakeSnapshot, snapshots.CheckRestore], Access.OPERATOR),
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
@@ -63,7 +66,8 @@ class Leader:
         self._metadata_monitor = metadata_monitor
         self._membership = term.membership
         self._jobs = JobQueue(term)
-        self._collector = GarbageCollector(term)
+        self._snapshots = SnapshotLeases(term)
+        self._collector = GarbageCollector(term, self._snapshots.list_retained_blobs)
         self._preloader = Preloader(term, term.worker_history)
         self._operations = Operations(term)
         self._identities = IdentityMigration(term, self._operations.run_exclusively)
@@ -86,7 +90,7 @@ class Leader:
                 LinkMonitor(self._term, self._is_round_overdue).run(),
                 SpareFetcher(self._term, self._is_busy).run(),
                 self._collector.run(),
-                migrate_weights(self._term),
+                self._migrate_weights(),
             ]
         )
 
@@ -136,10 +140,16 @@ class Leader:
                 return self._term.list_cached_keys()
             case api.OpenImport():
                 self._update_server_set()
+                self._snapshots.renew_lease(request.lease_id)
                 write_sequence = writer.renew_import_lease(request.lease_id, request.write_sequence)
                 return api.ImportLease(write_sequence, self._server_set, self._term.context.address)
             case api.CloseImport():
+                self._snapshots.release_lease(request.lease_id)
                 return writer.release_import_lease(request.lease_id)
+            case snapshots.TakeSnapshot():
+                return await self._snapshots.take_snapshot(request.lease_id)
+            case snapshots.CheckRestore():
+                return snapshots.check_restore(writer.root, request.source)
             case api.DeleteModel() | api.DeleteDataset():
                 self._removal_deadline = get_loop_time() + LOST_RECORD_REMOVAL_SECONDS
             case api.AddPartitions():
@@ -155,6 +165,11 @@ class Leader:
             queue = self._submission_queue.admit_submission(request.options)
         async with queue:
             return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
+
+    async def _migrate_weights(self) -> None:
+        while True:
+            await migrate_weights(self._term)
+            await self._operations.restores.wait_for_notification(None)
 
     async def _wait_for_node(self, node_id: str) -> None:
         """A worker that the previous leader did not register is unknown until its heartbeat."""

@@ -27,7 +27,7 @@ from dualgap.errors import (
 )
 from dualgap.ingest.job_overlaps import describe_overlap
 from dualgap.operations.dataset_evaluation import validate_dataset
-from dualgap.protocol import api, transitions
+from dualgap.protocol import api, snapshots, transitions
 from dualgap.protocol.candidates import get_candidate_options, list_candidates
 from dualgap.protocol.records import (
     Candidate,
@@ -40,7 +40,7 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name, validate_options
-from dualgap.runtime.concurrency import run_blocking, start_shared_task
+from dualgap.runtime.concurrency import Notifier, run_blocking, start_shared_task
 from dualgap.runtime.tasks import TaskCache
 from dualgap.schema.specification import (
     FeatureSpecification,
@@ -96,6 +96,7 @@ class Operations:
         self._reader = term.reader
         self._writer = term.writer
         self._lock = asyncio.Lock()
+        self.restores = Notifier()
         self.row_selector = RowSelector(term)
         self._overlaps = TaskCache[object, str](MAX_CACHED_OVERLAP_COUNT)
 
@@ -336,6 +337,14 @@ class Operations:
             node_ids.add(request.node_id)
         drained_nodes = tuple(sorted(node_ids))
         await self._commit_request(request, lambda root: replace(root, drained_nodes=drained_nodes))
+
+    async def restore_root(self, request: snapshots.RestoreRoot) -> None:
+        await self._commit_request(
+            request,
+            lambda root: snapshots.restore_root(root, request.source),
+            request.write_sequence,
+        )
+        self.restores.notify_waiters()
 
     async def archive_jobs(self) -> None:
         """Move old rounds and finished jobs from the root to blobs."""

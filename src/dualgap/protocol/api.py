@@ -20,7 +20,7 @@ from dualgap.transport.calls import Reply, Request
 
 Role = Literal["coordinator", "server", "worker"]
 # An import changes the "import" name of its dataset too, so that later ones can detect it.
-ObjectName = tuple[Literal["dataset", "import", "model", "job", "node"], str]
+ObjectName = tuple[Literal["dataset", "import", "model", "job", "node", "backup"], str]
 IMPORT_LEASE_SECONDS = 60.0
 MAX_WAIT_SECONDS = 5.0
 TEMPORARY_DATASET_PREFIX = "train-input"

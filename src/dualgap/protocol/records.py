@@ -392,6 +392,14 @@ class ModelRecord(msgspec.Struct, frozen=True):
     retained_count: int = 0
 
 
+class LastRestore(msgspec.Struct, frozen=True):
+    """cluster_id is that of the backup, and response_count includes the restore's response."""
+
+    backup_id: str
+    cluster_id: str
+    response_count: int
+
+
 class Root(msgspec.Struct, frozen=True):
     """Blob: all mutable state. Each leader increments epoch, and each change sequence.
 
@@ -429,6 +437,7 @@ class Root(msgspec.Struct, frozen=True):
     servers: tuple[tuple[str, str, str], ...] = ()
     coordinators: tuple[str, ...] = ()
     workers: tuple[str, ...] = ()
+    last_restore: LastRestore | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def protected_write_sequences(self) -> ProtectedWriteSequences:

@@ -18,7 +18,10 @@ CLOSE_TIMEOUT = 1.0
 
 
 class RenewedLease:
-    def __init__(self, connection: Connection, lease: ImportLease, renewal: asyncio.Task[None]):
+    def __init__(
+        self, connection: Connection, lease_id: str, lease: ImportLease, renewal: asyncio.Task[None]
+    ) -> None:
+        self.lease_id = lease_id
         self.write_sequence, self.leader_address = lease.write_sequence, lease.leader_address
         self._connection, self._renewal = connection, renewal
 
@@ -43,9 +46,11 @@ async def run_with_lease(
 ) -> Reply:
     """Run operation, and again with a new lease if its blobs have expired."""
     for _ in range(MAX_LEASE_COUNT):
-        with suppress(ExpiredWriteSequenceError):
+        try:
             return await _run_with_one_lease(connection, operation)
-    raise UnavailableError(f"the import's lease expired {MAX_LEASE_COUNT} times")
+        except ExpiredWriteSequenceError as error:
+            cause = str(error)
+    raise UnavailableError(f"the lease expired {MAX_LEASE_COUNT} times: {cause}")
 
 
 async def _run_with_one_lease(
@@ -68,7 +73,7 @@ async def _run_with_one_lease(
     lease = await open_lease(None)
     renewal = asyncio.create_task(renew_until_expired(lease.write_sequence))
     try:
-        return await operation(RenewedLease(connection, lease, renewal))
+        return await operation(RenewedLease(connection, lease_id, lease, renewal))
     finally:
         renewal.cancel()
         await asyncio.gather(renewal, return_exceptions=True)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from dualgap.consensus.stored_record import read_root_record
 from dualgap.coordinator.state.term import Term
@@ -31,7 +31,10 @@ GRACE_SECONDS = 15.0
 
 
 class GarbageCollector:
-    def __init__(self, term: Term) -> None:
+    """The results of list_retained_blobs are not deleted, but unless referenced not repaired."""
+
+    def __init__(self, term: Term, list_retained_blobs: Callable[[], list[Digest]]) -> None:
+        self._list_retained_blobs = list_retained_blobs
         self._report: tuple[ServerStates, MaintenanceReport] | None = None
         self._term = term
         self._recent_write_sequences: deque[tuple[float, int]] = deque()
@@ -113,7 +116,7 @@ class GarbageCollector:
         referenced, is_complete = await writer.references.find_referenced_blobs(writer.root)
         if not is_complete:
             raise UnavailableError("a record that the root references cannot be read")
-        return referenced
+        return referenced + self._list_retained_blobs()
 
     async def _scan_blobs(self) -> None:
         """Commit the GC watermark first: later commits reference only this scan's or newer
