@@ -50,6 +50,18 @@ a refresh. For a first load, zstd alone exceeds it: two planes of the stored val
 - Listing every weight made the dense array of 2^24 features take 13 ns each instead of 6. Expanding whole words takes 7.
 - Writing `.sparse` now gathers the stripes in order, twice because of the checksum, and takes 11 ns per weight with the disk.
 
+## Downloading during the pass
+
+On 16 real workers, the readers took 5.7 s of a refresh, of which the load took 3.7 to 5.3 s. But the weights that [one pass certifies](one-pass-certificate.md) are stored before that pass, 20 s or more before their certificate.
+A reader's poll now also names the head of its model's running warm start, up to round 3, and the reader loads it in the background. It serves those weights only under a version whose index has the same parts and extra weights,
+so a calibration, which changes the intercept, does not discard them. The load starts at the second poll, because 100 readers take 3 s of the servers' links, which the workers need first.
+A pass that does not certify costs each reader one more download. A cold job is not prefetched, because most of its models are not its last.
+
+| Rejected | Why |
+|---|---|
+| A second request beside `GetVersion` | It doubles the linearizable reads, and the two replies can straddle the commit |
+| A field of `Version` | That is a stored record |
+
 ## On a cluster
 
 Three servers, etcd and the reader on 8 cores over loopback, 2^28 features, one run: a first load took 2.5 s for 262 MB. A refresh took 2.6 s for 96 MB while the servers computed

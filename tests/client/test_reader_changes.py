@@ -1,15 +1,21 @@
 """A reader of a large model downloads only its changes, and whole parts if that fails."""
 
+import asyncio
 import os
 import signal
 
 import numpy as np
 import pytest
 import scipy.sparse
+from msgspec.structs import replace
 
 from dualgap import Client, LocalCluster, ModelReader
 from dualgap.checkpoints import weight_loader
+from dualgap.coordinator.state.reads import MAX_PENDING_ROUND, find_pending_weights
+from dualgap.protocol.records import Root
+from dualgap.protocol.version_polls import PollVersion, VersionPoll
 from dualgap.storage import weight_changes
+from tests.client.interception import intercept_request
 
 FEATURE_COUNT, ROW_LENGTH = 2**18, 20
 
@@ -24,7 +30,7 @@ def refresh_model(client, directory, seed):
     labels, path = generator.integers(2, size=row_count), directory / f"{seed}.npz"
     np.savez(path, **arrays, labels=labels, shape=(row_count, FEATURE_COUNT))
     client.import_files("rows", path)
-    client.train_model("clicks", "rows", l2="10/n", warm_start=seed > 0)
+    return client.train_model("clicks", "rows", l2="10/n", warm_start=seed > 0)
 
 
 @pytest.mark.parametrize("fault", [None, "paused server", "checksum"])
@@ -53,3 +59,57 @@ def test_reader_gets_the_bits_of_a_refresh(tmp_path, monkeypatch, fault):
             assert reader.model.weights.tobytes() == expected.tobytes()
             ratio = network.received_byte_count / cold_byte_count - 1
             assert ratio > 1 if fault == "checksum" else ratio < (0.9 if fault else 0.7)
+
+
+@pytest.mark.parametrize("outcome", ["certified", "superseded", "lost", "withdrawn"])
+def test_pending_weights_are_served_only_as_their_version(tmp_path, monkeypatch, outcome):
+    def poll_with(pending_weights):
+        async def get_reply(_):
+            return VersionPoll(first, pending_weights)
+
+        with intercept_request(PollVersion, get_reply):
+            assert not reader.refresh_model() and reader.last_error is None
+
+    monkeypatch.setattr(weight_loader, "MIN_KERNEL_WEIGHT_COUNT", 0)
+    with LocalCluster.start(None, 1) as cluster, Client(cluster.urls) as client:
+        first = refresh_model(client, tmp_path, 0)
+        with ModelReader(cluster.urls, "clicks", poll_seconds=None) as reader:
+            network, old_model = reader._connection.network, reader.model
+            cold_byte_count = network.received_byte_count
+            second = refresh_model(client, tmp_path, 1)
+            for _ in range(2):
+                poll_with("0" * 32 if outcome == "lost" else second.weights)
+            reader._loop.run_coroutine(asyncio.wait([reader._prefetch._task]))
+            assert reader.model is old_model
+            if outcome == "superseded":
+                refresh_model(client, tmp_path, 2)
+            if outcome == "withdrawn":
+                poll_with(None)
+            byte_count = network.received_byte_count
+            assert reader.refresh_model(), reader.last_error
+            expected = client.download_model("clicks")
+            assert reader.model.weights.tobytes() == expected.weights.tobytes()
+            assert reader.model.intercept == expected.intercept
+            assert reader.model.metadata == expected.metadata
+            ratio = (network.received_byte_count - byte_count) / cold_byte_count
+            assert (ratio < 0.03) == (outcome == "certified")
+
+
+def test_only_an_early_head_of_the_models_warm_start_is_pending(tmp_path):
+    with LocalCluster.start(None, 1) as cluster, Client(cluster.urls) as client:
+        for seed in range(2):
+            version = refresh_model(client, tmp_path, seed)
+        status = client.get_job(version.job)
+    head = replace(status.rounds[0].version, version=0)
+    rounds = (replace(status.rounds[0], version=head),)
+    job = replace(
+        status.job, state="running", head=head.manifest, round_count=1, recent_rounds=rounds
+    )
+
+    def find_weights(model="clicks", **changes):
+        return find_pending_weights(Root(jobs=(replace(job, **changes),)), model)
+
+    assert head.weights and find_weights() == head.weights
+    assert find_weights("other") is find_weights(state="failed") is None
+    assert find_weights(warm_start_version=None) is None
+    assert find_weights(round_count=MAX_PENDING_ROUND + 1) is None

@@ -43,12 +43,17 @@ async def read_model(
     version: Version,
     base: BaseWeights | None = None,
     thread_count: int = DEFAULT_THREAD_COUNT,
+    find_weights: Callable[[WeightIndex], Awaitable[SparseWeights | None]] | None = None,
 ) -> Model:
-    """Raises CollectedError if no server that blobs knows has the weights."""
+    """Raises CollectedError if no server that blobs knows has the weights.
+
+    They are downloaded unless find_weights returns them.
+    """
     with _report_missing_weights(version):
         index, parts = await _read_index_and_parts(blobs, version)
-        loader = WeightLoader(blobs, index, parts, thread_count=thread_count)
-        weights = await loader.load_weights(version.weights, base)
+        if not find_weights or (weights := await find_weights(index)) is None:
+            loader = WeightLoader(blobs, index, parts, thread_count=thread_count)
+            weights = await loader.load_weights(version.weights, base)
     return Model(weights, index.intercept, _create_metadata(version, index))
 
 

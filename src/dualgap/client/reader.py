@@ -17,12 +17,13 @@ from numpy.typing import NDArray
 
 from dualgap.checkpoints.weight_loader import BaseWeights
 from dualgap.client.models.downloads import download_model
+from dualgap.client.models.prefetch import WeightPrefetch
 from dualgap.client.session.connection import DEFAULT_RETRY_TIMEOUT, Connection
 from dualgap.client.session.loop_thread import LoopThread
 from dualgap.errors import ConflictError, DualgapError, InvalidInputError
 from dualgap.model.linear_model import Model
-from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
+from dualgap.protocol.version_polls import PollVersion
 from dualgap.runtime.caching import cache_property
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.runtime.fork_locks import delay_forks
@@ -31,7 +32,7 @@ logger = logging.getLogger(__name__)
 _IDENTITY_FIELDS = ("version", "manifest", "committed_at")
 _OPEN_READERS: "weakref.WeakSet[ModelReader]" = weakref.WeakSet()
 # A child never frees these, because their finalizers would change descriptors that its parent uses.
-_INHERITED_CONNECTIONS: list[tuple[Connection, LoopThread]] = []
+_INHERITED_CONNECTIONS: list[tuple[Connection, LoopThread, WeightPrefetch]] = []
 # By process id, because an inherited lock may be held for ever.
 _RESUME_LOCKS: dict[int, threading.Lock] = {}
 
@@ -71,6 +72,7 @@ class ModelReader:
         self._create_connection = functools.partial(Connection, cluster, tls_path, retry_timeout)
         self._connection = self._create_connection()
         self._loop = LoopThread(self._connection.network.close)
+        self._prefetch = WeightPrefetch(self._connection)
         self._is_inherited = False
         self._process_id = os.getpid()
         try:
@@ -191,6 +193,7 @@ class ModelReader:
             self._stop_event.set()
         if not self._is_inherited:
             self._loop.close()
+            self._prefetch = WeightPrefetch(self._connection)  # Frees its weights.
         if self._thread.is_alive():
             self._thread.join()
 
@@ -198,6 +201,7 @@ class ModelReader:
         connection = self._create_connection()
         connection.network.cluster_tag = self._connection.network.cluster_tag
         self._connection, self._loop = connection, LoopThread(connection.network.close)
+        self._prefetch = WeightPrefetch(connection)
         self._is_inherited = False
 
     def _start_polling(self, polls_immediately: bool = False) -> None:
@@ -220,7 +224,7 @@ class ModelReader:
     def _resume_after_fork(self, polls_immediately: bool = False) -> None:
         """A child has none of its parent's threads, and their locks may be held for ever."""
         self._is_inherited = True
-        _INHERITED_CONNECTIONS.append((self._connection, self._loop))
+        _INHERITED_CONNECTIONS.append((self._connection, self._loop, self._prefetch))
         try:
             self._start_polling(polls_immediately)
         except Exception as error:
@@ -234,14 +238,18 @@ class ModelReader:
             logger.warning("refresh_failed model=%s error=%r", self._name, str(self._last_error))
 
     async def _download_model(self, base: BaseWeights | None = None) -> tuple[Version, Model]:
-        version, model = await download_model(self._connection, self._name, self._selector, base)
+        arguments = self._connection, self._name, self._selector, base, self._prefetch
+        version, model = await download_model(*arguments)
         await run_blocking(model.sparse_weights.prepare_scoring)  # So that no prediction waits.
         return version, model
 
     async def _load_new_version(self) -> None:
-        if self._is_new(await self._connection.send_read(GetVersion(self._name, self._selector))):
-            digest = self._version.weights
-            base = BaseWeights(digest, self._model.sparse_weights) if digest else None
+        poll = await self._connection.send_read(PollVersion(self._name, self._selector))
+        digest = self._version.weights
+        base = BaseWeights(digest, self._model.sparse_weights) if digest else None
+        if not self._is_new(poll.version):
+            self._prefetch.record_poll(poll.pending_weights, base)
+        else:
             version, model = await self._download_model(base)
             if self._is_new(version):
                 self._version, self._model = version, model

@@ -2,38 +2,40 @@
 
 from dualgap.checkpoints.stored_models import read_model, reject_retained_version
 from dualgap.checkpoints.weight_loader import BaseWeights
+from dualgap.client.models.prefetch import WeightPrefetch, count_download_threads
 from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, UnavailableError
 from dualgap.model.linear_model import Model
 from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.records import Dataset, Partition, Version
 from dualgap.runtime.fork_locks import delay_forks
-from dualgap.runtime.parallel import count_cores
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.storage.placement import GetServerSet
 
-# More threads would decode faster than a network delivers.
-MAX_THREAD_COUNT = 8
-
 
 async def download_model(
-    connection: Connection, model: str, selector: str, base: BaseWeights | None = None
+    connection: Connection,
+    model: str,
+    selector: str,
+    base: BaseWeights | None = None,
+    prefetch: WeightPrefetch | None = None,
 ) -> tuple[Version, Model]:
     """Return a version and its verified model. This needs no leader.
 
     Each attempt resolves selector again. That follows "latest" past a version that retention has
     removed, and raises the error of a version that does not exist.
     """
-
-    core_count = count_cores()
-    # A reader that has a model is serving. With two cores, a spare one would double the delay.
-    thread_count = min(core_count - (base is not None and core_count > 2), MAX_THREAD_COUNT)
+    options = (
+        base,
+        count_download_threads(base is not None),
+        prefetch.take_weights if prefetch else None,
+    )
 
     async def attempt_download() -> tuple[Version, Model]:
         version = await connection.send_read(GetVersion(model, selector))
         connection.blobs.server_set = await connection.send_read(GetServerSet())
         try:
-            return version, await read_model(connection.blobs, version, base, thread_count)
+            return version, await read_model(connection.blobs, version, *options)
         except CollectedError as error:
             request = ListVersions(model, unreadable_version=version.version)
             reject_retained_version(version, await connection.send_read(request))

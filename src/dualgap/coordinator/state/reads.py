@@ -35,6 +35,7 @@ from dualgap.protocol.records import (
     RoundRecord,
     Version,
 )
+from dualgap.protocol.version_polls import PollVersion, VersionPoll
 from dualgap.runtime.concurrency import gather_results
 from dualgap.runtime.tasks import TaskCache, TaskSet
 from dualgap.schema.specification import FeatureSpecification
@@ -49,6 +50,22 @@ Record = TypeVar("Record", bound=msgspec.Struct)
 READ_TIMEOUT = 2.0
 # Each change supersedes a whole record, so a larger cache would hold only obsolete copies.
 CACHED_RECORD_COUNTS: dict[type, int] = {Root: 4, JobArchive: 2, RoundHistory: 4, Dataset: 32}
+# Later models of a warm start are rarely its last, and each costs every reader a download.
+MAX_PENDING_ROUND = 3
+
+
+def find_pending_weights(root: Root, model: str) -> Digest | None:
+    for job in root.jobs:
+        if (
+            job.is_active
+            and job.options.model == model
+            and job.warm_start_version is not None
+            and job.round_count <= MAX_PENDING_ROUND
+            and transitions.is_head_unpublished(job)
+            and (head := job.recent_rounds[-1].version)
+        ):
+            return head.weights
+    return None
 
 
 class StateReader:
@@ -189,6 +206,11 @@ class StateReader:
 
     async def get_version(self, request: GetVersion) -> Version:
         return transitions.get_version(await self.read_root(), request.model, request.selector)
+
+    async def poll_version(self, request: PollVersion) -> VersionPoll:
+        root = await self.read_root()
+        version = transitions.get_version(root, request.model, request.selector)
+        return VersionPoll(version, find_pending_weights(root, request.model))
 
     async def list_versions(self, request: ListVersions) -> tuple[Version, ...]:
         root = await self.read_root()

@@ -19,6 +19,7 @@ from dualgap.protocol import api
 from dualgap.protocol.changes import commit_planned_change, identify_change, repeat_while_pending
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.protocol.validation import parse_options
+from dualgap.protocol.version_polls import PollVersion
 from dualgap.protocol.views import describe_job, describe_job_status
 from dualgap.transport.calls import CLUSTER_PARAMETER, Access, Reply, current_caller
 from dualgap.transport.http import require_access
@@ -162,9 +163,8 @@ class HttpApi:
     async def _read_version(self, request: web.Request) -> Version:
         require_access(request, Access.READER)
         path = request.match_info
-        return await self._metrics.measure_version_read(
-            api.GetVersion(path["name"], path["selector"])
-        )
+        read = self._coordinator.reader.get_version(api.GetVersion(path["name"], path["selector"]))
+        return await self._metrics.measure_version_read(read)
 
     async def _describe_job(self, job_id: str, after_round: int = 0) -> web.Response:
         status = await self._coordinator.call_leader(api.GetJob(job_id, after_round))
@@ -174,9 +174,15 @@ class HttpApi:
 def add_routes(application: web.Application, coordinator: Coordinator) -> None:
     metrics = Metrics(coordinator)
     # Client and ModelReader read versions through binary calls, which must be measured too.
-    coordinator.context.router.add_handler(
-        api.GetVersion, metrics.measure_version_read, Access.READER
+    router, reader, measure = (
+        coordinator.context.router,
+        coordinator.reader,
+        metrics.measure_version_read,
     )
+    router.add_handler(
+        api.GetVersion, lambda item: measure(reader.get_version(item)), Access.READER
+    )
+    router.add_handler(PollVersion, lambda item: measure(reader.poll_version(item)), Access.READER)
     add_dashboard_routes(application, coordinator)
     handlers = HttpApi(coordinator, metrics)
     application.add_routes(

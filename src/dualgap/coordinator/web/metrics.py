@@ -18,7 +18,7 @@ from dualgap.coordinator.node import Coordinator
 from dualgap.coordinator.state.reads import StateReader
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api, transitions
-from dualgap.protocol.records import Job, JobState, Root, RoundRecord, Version
+from dualgap.protocol.records import Job, JobState, Root, RoundRecord
 from dualgap.protocol.views import LEADER_PHASES, NodeState, get_node_state, get_wait_reason
 
 Result = TypeVar("Result")
@@ -147,11 +147,11 @@ class Metrics:
         )
         self._reads = {result: reads.labels(result) for result in ("ok", "not_found", "refused")}
 
-    async def measure_version_read(self, request: api.GetVersion) -> Version:
-        """Serve request, and record its duration and result."""
+    async def measure_version_read(self, read: Awaitable[Result]) -> Result:
+        """Await read, and record its duration and result."""
         try:
             with self._read_seconds.time():
-                version = await self._coordinator.reader.get_version(request)
+                version = await read
         except UnavailableError:
             self._reads["refused"].inc()
             raise
