@@ -68,6 +68,7 @@ from dualgap.solver.parameters import (
     WorkerReport,
 )
 from dualgap.solver.problem import Problem
+from dualgap.solver.step_log import log_pass
 
 # Workers sum at the probes once the estimated gap is below this multiple of its target, and in a
 # warm start's first passes, whose estimates are for the previous job's duals.
@@ -260,6 +261,7 @@ def decide_step(
     block = DenseBlock(problem, state.dense, state.proximal)
     dense = block.add_reports(reports, state.kind)
     reductions = [item.reduction for item in shard_sums]
+    frequent = [item.frequent_columns for item in shard_sums]
     absent_fraction = compute_absent_fraction(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
     step = ShardStep(state.kind, state.proximal, absent_fraction=absent_fraction, pending=pending)
@@ -295,11 +297,11 @@ def decide_step(
         if is_warm and problem.objective.has_probabilities and not problem.l1:
             step = replace(step, start_hessian_fraction=_START_HESSIAN_FRACTION)
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
-        features = select_frequent_features([item.frequent_columns for item in shard_sums])
-        state = replace(state, frequent_features=features)
+        state = replace(state, frequent_features=select_frequent_features(frequent))
     elif state.kind == StepKind.SOLVE:
         columns = _sum_reductions([*reductions, block.reduce_updates(dense, step)])
         signals = _create_signals(problem, state, reports, columns, row_sums)
+        log_pass(problem, state.proximal, signals.residuals, reports, frequent)
         choice = update_controller(problem, state.controller, signals, thread_count)
         state = replace(state, row_residuals=(state.row_residuals[1], signals.residuals.row))
     elif sum(report.processed_row_count for report in reports) == problem.row_count:
@@ -313,7 +315,6 @@ def decide_step(
     resolution = choose_anchor_resolution(state.controller.safeguard.step_fraction)
     step = replace(step, anchor_resolution=resolution)
     if newton and state.kind == StepKind.SOLVE and newton.is_active(last_safeguard):
-        frequent = [item.frequent_columns for item in shard_sums]
         safeguard = state.controller.safeguard
         shift = newton.compute_shift(safeguard, step, reports, frequent, block, dense)
         step = replace(step, shift=shift)

@@ -25,6 +25,7 @@ COMPACT_TYPE = np.dtype(
     [("change", "i8"), ("weight", "f4"), ("slope", "u2"), ("gain", "u2")], align=True
 )
 MAX_SINGLE = 1e37
+_HASH_MULTIPLIER = 0x9E3779B1
 
 
 class SparseRecords(NamedTuple):
@@ -72,8 +73,14 @@ def create_records(
 
 
 @compile_inline_kernel
-def _round_to_bfloat(value: float) -> int:
-    return int(np.float32(value).view(np.uint32)) + 0x8000 >> 16
+def compute_dither(seed: Any) -> int:
+    """Return an integer below 2^16. Those of consecutive seeds are spread evenly."""
+    return int(np.int64(seed) * _HASH_MULTIPLIER >> 16 & 0xFFFF)
+
+
+@compile_inline_kernel
+def _cast_to_single_bits(value: float) -> int:
+    return int(np.float32(value).view(np.uint32))
 
 
 @compile_inline_kernel
@@ -88,7 +95,10 @@ def store_record(wide: Records, compact: Records, number: Any, terms: tuple[floa
         record.weight, record.change, record.threshold = weight, 0, threshold
         record.slope, record.offset, record.gain = slope, offset, min(MAX_SINGLE, gain)
         return True
-    short = compact[number]
-    short.change, short.weight, short.slope = 0, weight, _round_to_bfloat(slope)
-    short.gain = _round_to_bfloat(min(MAX_SINGLE, gain))
+    short, gain_bits = compact[number], _cast_to_single_bits(min(MAX_SINGLE, gain))
+    # All workers have one slope and similar gains. Their rounding errors average out only with a
+    # dither, and what remains of a frequent feature's slope is part of the gap.
+    dither = compute_dither(gain_bits)
+    short.change, short.weight, short.gain = 0, weight, gain_bits + dither >> 16
+    short.slope = _cast_to_single_bits(slope) + dither >> 16
     return bool(short.weight == weight)

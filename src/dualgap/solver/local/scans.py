@@ -63,12 +63,14 @@ from dualgap.solver.local.chunks import (
 from dualgap.solver.local.decoder import decode_chunk
 from dualgap.solver.local.feature_space import ScanWeights, rank_chunk
 from dualgap.solver.local.numbering import EMPTY_NUMBERING, Numbering
+from dualgap.solver.local.records import compute_dither
 from dualgap.solver.losses.kernels import (
     compute_derivatives,
     compute_dual_slack,
     compute_loss,
     select_summed_lower_limit,
 )
+from dualgap.solver.method.columns import floor_spacing
 from dualgap.solver.parameters import DualRepair
 
 # The dual of a row that no job has seen.
@@ -78,6 +80,8 @@ EVALUATION, MARGINS, SLACK_FACTOR, SQUARE_SUMS, STATISTICS = range(5)
 # the sign of the scan, the minima are of positive terms, and the maxima of subtracted ones.
 SIGNED_WEIGHT_SUM, MIN_WEIGHT, MIN_SQUARE, MAX_WEIGHT, MAX_SQUARE = range(5)
 NO_TERMS = 0.0, np.inf, np.inf, 0.0, 0.0
+# A float32 below this multiple of a truncated weight adds that weight without rounding it.
+_MAX_EXACT_SUM_RATIO, _SINGLE_EPSILON = 2.0**16, 2.0**-23
 # The coefficients of the four channels, and the squares of one dense column.
 _COEFFICIENTS, _SQUARES = SCRATCH, SCRATCH + 4 * BATCH_SIZE
 # The random lines of other arrays evict the rare private numbers from the cache.
@@ -349,14 +353,30 @@ def _add_squares(
     for index in range(size):
         weight = sign * batch[WEIGHT + index]
         summed_weight = truncate_weight(weight, limit_bits)
+        position = chunk.positions[np.uint64(start + index)]
         for entry in range(*_get_entries(chunk, SHARED_ENDS, start + index, 1)):
-            add_element(scan.squares, chunk.shared[entry], summed_weight, is_cross_thread)
+            term = _round_term(summed_weight, scan.squares[chunk.shared[entry]], position)
+            add_element(scan.squares, chunk.shared[entry], term, is_cross_thread)
         for entry in range(*_get_entries(chunk, VALUED_ENDS, start + index, 1)):
             target, square = chunk.valued[entry], weight * chunk.values[entry] ** 2
             if target < SHARED:
                 private[1, target] += square
             else:
                 add_element(scan.slot_squares, target - SHARED, square, is_cross_thread)
+
+
+@compile_inline_kernel
+def _round_term(term: float, total: float, position: Any) -> float:
+    """Round term to the float32 grid at total without bias, with a dither from the row's position.
+
+    Rounding to nearest repeats one error for all rows of equal weight. The workers' fractions of a
+    frequent column would then not sum to 1, and its slopes would not cancel.
+    """
+    if total <= _MAX_EXACT_SUM_RATIO * abs(term):
+        return term
+    spacing = floor_spacing(np.float64(total)) * _SINGLE_EPSILON
+    rounded: float = spacing * np.floor(term / spacing + compute_dither(position) / 2**16)
+    return rounded
 
 
 @compile_inline_kernel
