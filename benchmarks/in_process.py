@@ -209,7 +209,8 @@ class InProcessJob:
                 return solver.compute_statistics(step, clock)
             solver.prepare_step(step, last)
             seed = self._round_count * 100_003 + worker
-            return solver.encode_updates(solver.solve_step(step, last, seed, clock))
+            result = solver.encode_updates(solver.solve_step(step, last, seed, clock))
+            return solver.add_curvature(step, result)
 
         self._host_shards()
         results = dict(zip(steps, self._threads.map_items(run_worker, steps), strict=True))

@@ -7,7 +7,7 @@ its own chain, with a snapshot of that block alone.
 
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, groupby, pairwise
 from types import MappingProxyType
 from typing import NamedTuple
 
@@ -16,9 +16,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.runtime.concurrency import run_blocking
-from dualgap.solver.kernels.codecs import decode_integers, encode_integers
+from dualgap.solver.kernels.codecs import decode_integers, encode_ranges
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.compact_duals import AnyDuals, DualRange
+from dualgap.solver.local.compact_duals import AnyDuals, DualRange, concatenate_duals
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Digest, compute_digest
@@ -27,6 +27,8 @@ from dualgap.training.manifest import Block, DualGroup
 Duals = NDArray[np.int64]
 
 MIN_CHUNK_ROWS = 131_072
+# A thread encodes the chunks of about this many rows together.
+_BATCH_ROW_COUNT = 2**20
 
 
 class DualChunk(msgspec.Struct, frozen=True, array_like=True):
@@ -65,12 +67,18 @@ class DualParent(NamedTuple):
 def encode_duals(duals: DualArray, parent: DualParent, threads: Threads) -> tuple[bytes, BlobRange]:
     """Return a blob of the duals, less those of parent, and the range of its index."""
 
-    def encode_chunk(part: slice) -> tuple[bytes, Digest]:
-        rows = slice(duals.starts[part.start], duals.starts[part.stop])
+    def encode_chunks(batch: list[slice]) -> list[tuple[bytes, Digest]]:
+        starts = [duals.starts[part.start] for part in batch] + [duals.starts[batch[-1].stop]]
+        rows = slice(starts[0], starts[-1])
         values = np.asarray(duals.values[rows])
-        if parent.is_member[part.start]:
-            values = values - np.asarray(parent.values[rows])
-        return (payload := encode_integers(values)), compute_digest(payload)
+        if parent.is_member[batch[0].start]:
+            old_values = np.asarray(concatenate_duals([parent.values[rows]]))
+            values = np.subtract(values, old_values, out=old_values)
+        payloads = encode_ranges(values, np.array(starts) - starts[0])
+        return [(payload, compute_digest(payload)) for payload in payloads]
+
+    def get_batch_key(part: slice) -> tuple[bool, int]:
+        return parent.is_member[part.start], duals.starts[part.start] // _BATCH_ROW_COUNT
 
     keys, row_counts, bounds = duals.keys, tuple(np.diff(duals.starts).tolist()), [0]
     for stop in [*(np.flatnonzero(np.diff(parent.is_member)) + 1).tolist(), len(keys)]:
@@ -78,7 +86,8 @@ def encode_duals(duals: DualArray, parent: DualParent, threads: Threads) -> tupl
             row = duals.starts[bounds[-1]] + MIN_CHUNK_ROWS
             bounds.append(min(stop, bisect_left(duals.starts, row)))
     parts = [slice(*pair) for pair in pairwise(bounds)]
-    payloads, digests = zip(*threads.map_items(encode_chunk, parts), strict=True)
+    batches = [list(batch) for _, batch in groupby(parts, get_batch_key)]
+    payloads, digests = zip(*chain(*threads.map_items(encode_chunks, batches)), strict=True)
     offsets = list(accumulate(map(len, payloads), initial=0))
     chunks = tuple(
         DualChunk(

@@ -140,6 +140,10 @@ class StepParameters(msgspec.Struct, frozen=True):
     def is_statistics(self) -> bool:
         return self.kind == StepKind.STATISTICS
 
+    @property
+    def measures_curvature(self) -> bool:
+        return self.measures_gram or self.resets_metric or self.sample_fraction > 0
+
     def scale_changes(
         self, sizes: Sequence[tuple[object, int]], workers: Container[object]
     ) -> "StepParameters":

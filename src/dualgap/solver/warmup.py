@@ -12,12 +12,14 @@ from dualgap.solver.exchange.feature_sets import compare_sets, create_feature_se
 from dualgap.solver.exchange.model_source import host_state
 from dualgap.solver.exchange.narrow_integers import narrow_integers
 from dualgap.solver.exchange.set_cache import AnnouncedSet, create_numbering
+from dualgap.solver.kernels.codecs import encode_ranges
 from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 from dualgap.solver.local.batches import create_batch, create_row_settings
 from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.block_table import BlockSelection, Targets, create_table, pack_rows
 from dualgap.solver.local.chunks import Visits, create_chunk
+from dualgap.solver.local.compact_duals import compact_duals
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.feature_space import FeatureSpace, ScanWeights
 from dualgap.solver.local.integer_repair import choose_dual_changes
@@ -58,6 +60,7 @@ def load_block_kernels() -> None:
     pass_rows = PassRows(selection, [block], create_table([block], selection, Targets(())))
     repair, generator = IntegerRepair(0, (0,), (0.0,)), np.random.default_rng(0)
     choose_dual_changes(problem, repair, pass_rows, np.zeros(2, np.int64), generator)
+    encode_ranges(np.zeros(1, np.int64), np.arange(2))
     _load_set_kernels()
 
 
@@ -88,7 +91,7 @@ def load_round_kernels() -> None:
         step = StepInput(problem, parameters, models, selection, duals)
         if parameters.is_statistics:
             result = solver.compute_statistics(step, never_expire)
-            duals = np.asarray(result.duals)
+            duals = np.asarray(compact_duals(np.asarray(result.duals), ONE_THREAD))
         else:
             solver.evaluate_blocks(step, never_expire)
             shifts = bytes(len(parameters.frequent_features))
@@ -96,6 +99,7 @@ def load_round_kernels() -> None:
             step = step._replace(parameters=replace(parameters, drift_shifts=shifts, passes=passes))
             solver.prepare_step(step, None)
             result = solver.encode_updates(solver.solve_step(step, None, 0, never_expire))
+            result = solver.add_curvature(step, result)
         total = shard.create_update_sum()
         exchange.add_update(hosted, total, result.updates[0])
         transition = add_updates(shard, total, parameters.proximal)

@@ -3,16 +3,17 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Awaitable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from itertools import chain
+from typing import TypeVar
 
 import xxhash
 
 from dualgap.checkpoints.duals import DualArray, DualParent, encode_duals
 from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.runtime.concurrency import gather_results, run_blocking
+from dualgap.runtime.concurrency import gather_results, run_blocking_if
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.runtime.tasks import TaskSet
 from dualgap.solver.exchange.feature_sets import FeatureSet
@@ -39,6 +40,9 @@ from dualgap.worker.shard_exchange import Models, ShardExchange, is_large
 
 # Bounds the time to reload a block's duals, and the disk space that a version retains.
 MAX_CHAIN_LENGTH = 12
+# Encoding the duals of fewer rows takes less time than a switch to another thread and back.
+MAX_INLINE_ROW_COUNT = 2**15
+Result = TypeVar("Result")
 # The results of a job's recent steps, by the next round and the state of their staged duals.
 RecentResults = dict[tuple[int, Digest | None], StepResult]
 
@@ -144,14 +148,14 @@ class WorkerJob:
         step = StepInput(self._problem, request.parameters, models, selected.items, duals)
         staged_group, dual_content = None, b""
         with TaskSet() as tasks:
+            transfers: list[Awaitable[object]] = []
             async with self._run_step(control, step, selected, timer) as result:
-                has_update = not request.is_evaluation
-                # The duals are the larger transfer, so they leave while the updates are encoded.
-                transfers: list[Awaitable[object]] = []
-                if has_update and (
-                    staged := await self._stage_duals(request, step, selected, result)
-                ):
-                    staged_group, dual_content = staged
+                # The link limits this stage, so all other work follows the start of a transfer.
+                new_duals = _select_new_duals(selected, result)
+                if new_duals:
+                    staged_group, dual_content = await self._encode_duals(
+                        request, step, selected, new_duals
+                    )
                     put = self._blobs.put_blob(
                         dual_content, request.write_sequence, request.timeout
                     )
@@ -160,9 +164,18 @@ class WorkerJob:
                     result = await store.run_solver(
                         WorkerSolver.encode_updates, result, lambda: control.is_cancelled
                     )
-            timer.end_phase("encode")
-            if has_update:
-                transfers.append(self._exchange.push_updates(control, result.updates))
+                timer.end_phase("encode")
+                if not request.is_evaluation:
+                    push = self._exchange.push_updates(control, result.updates)
+                    transfers.append(tasks.start_task(push))
+                if request.phase == "pass" and request.parameters.measures_curvature:
+                    result = await store.run_solver(WorkerSolver.add_curvature, step, result)
+                if new_duals and staged_group:
+                    values = await _run_on_duals(
+                        new_duals, partial(compact_duals, new_duals.values, store.threads)
+                    )
+                    store.stage_duals(staged_group.state, new_duals._replace(values=values))
+            if transfers:
                 await gather_results(transfers)
                 timer.end_phase("push")
                 self._record_result(request, staged_group, result, timer)
@@ -319,30 +332,28 @@ class WorkerJob:
         timer.end_phase("pass")
         return result
 
-    async def _stage_duals(
-        self,
-        request: RunAttempt,
-        step: StepInput,
-        selected: Selection,
-        result: StepResult,
-    ) -> tuple[DualGroup, bytes] | None:
-        """Return the group that would commit any new duals, and the blob that it needs."""
-        # Retired blocks have the last ids.
-        count = selected.current_count
-        if not count or result.duals is None:
-            return None
-        starts = selected.starts[: count + 1]
-        duals = DualArray(selected.keys[:count], starts, result.duals[: starts[-1]])
+    async def _encode_duals(
+        self, request: RunAttempt, step: StepInput, selected: Selection, duals: DualArray
+    ) -> tuple[DualGroup, bytes]:
+        """Return the group that would commit duals, and the blob that it needs."""
         group = max(request.groups, key=lambda item: len(item.block_ids) * bool(item.chain))
         if request.phase != "pass" or not 0 < len(group.chain) < MAX_CHAIN_LENGTH:
             group = DualGroup(self._context.node_id, (), ())
-        block_ids = tuple(selected.block_ids[:count])
+        block_ids = tuple(selected.block_ids[: len(duals.keys)])
         is_member = list(map(set(group.block_ids).__contains__, block_ids))
         parent = DualParent(group.state, step.duals, is_member)
-        threads = self._store.threads
-        (content, location), values = await run_blocking(
-            lambda: (encode_duals(duals, parent, threads), compact_duals(duals.values, threads))
-        )
-        staged = DualGroup(self._context.node_id, (*group.chain, location), block_ids)
-        self._store.stage_duals(staged.state, duals._replace(values=values))
-        return staged, content
+        encode = partial(encode_duals, duals, parent, self._store.threads)
+        content, location = await _run_on_duals(duals, encode)
+        return DualGroup(self._context.node_id, (*group.chain, location), block_ids), content
+
+
+def _select_new_duals(selected: Selection, result: StepResult) -> DualArray | None:
+    """Omit the retired blocks, which have the last ids."""
+    if not (count := selected.current_count) or result.duals is None:
+        return None
+    starts = selected.starts[: count + 1]
+    return DualArray(selected.keys[:count], starts, result.duals[: starts[-1]])
+
+
+async def _run_on_duals(duals: DualArray, function: Callable[[], Result]) -> Result:
+    return await run_blocking_if(len(duals.values) > MAX_INLINE_ROW_COUNT, function)

@@ -5,6 +5,7 @@ then each shifted value as a zigzag varint. Multiples of a quantum thus take abo
 """
 
 import struct
+from itertools import pairwise
 
 import numpy as np
 
@@ -28,6 +29,16 @@ def encode_integers(values: Integers) -> bytes:
     output = np.empty(2 + _MAX_VARINT_SIZE * len(values), np.uint8)
     size = _write_integers(output, np.require(values, np.int64, ["C", "W"]))
     return _COUNT.pack(len(values)) + compress_bytes(output[:size])
+
+
+def encode_ranges(values: Integers, bounds: Integers) -> list[bytes]:
+    """Return encode_integers of each range between bounds. This waits for the GIL less often."""
+    output = np.empty(2 * len(bounds) + _MAX_VARINT_SIZE * len(values), np.uint8)
+    offsets = _write_ranges(output, np.require(values, np.int64, ["C", "W"]), bounds).tolist()
+    return [
+        _COUNT.pack(count) + compress_bytes(output[start:stop])
+        for count, (start, stop) in zip(np.diff(bounds).tolist(), pairwise(offsets), strict=True)
+    ]
 
 
 def decode_integers(buffer: Buffer) -> Integers:
@@ -131,6 +142,16 @@ def _write_integers(output: Bytes, values: Integers) -> int:
         for index in range(start, start + count):
             cursor = _write_varint(output, cursor, values[np.uint64(index)] >> shift)
     return cursor
+
+
+@compile_kernel()
+def _write_ranges(output: Bytes, values: Integers, bounds: Integers) -> Integers:
+    """Write consecutive integer sequences, and return their offsets."""
+    offsets = np.zeros(len(bounds), np.int64)
+    for index in range(len(bounds) - 1):
+        size = _write_integers(output[offsets[index] :], values[bounds[index] : bounds[index + 1]])
+        offsets[index + 1] = offsets[index] + size
+    return offsets
 
 
 @compile_kernel()

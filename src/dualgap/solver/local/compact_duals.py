@@ -8,12 +8,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Integers
 from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 
-# A piece fits in the level 2 cache.
-_PIECE_ROW_COUNT = 2**16
+# Each step on a piece waits for the GIL, for up to 5 ms beside a busy event loop.
+_PIECE_ROW_COUNT = 2**19
 
 
 class Piece(NamedTuple):
@@ -74,25 +75,34 @@ def concatenate_ranges(ranges: Iterable[DualRange]) -> CompactDuals:
 
 def compact_duals(duals: AnyDuals, threads: Threads) -> CompactDuals:
     """Return a lossless copy."""
-    return CompactDuals(
-        threads.map_items(lambda rows: create_piece(np.asarray(duals[rows])), _split_rows(duals))
-    )
+    pieces = threads.map_items(lambda rows: _create_piece(duals[rows]), _split_rows(duals))
+    return CompactDuals(pieces)
 
 
-def create_piece(duals: Integers) -> Piece:
-    bits = int(np.bitwise_or.reduce(duals))
+def _create_piece(duals: AnyDuals) -> Piece:
+    array = np.require(duals, np.int64, ["C", "W"])
+    bits, magnitude_bits = _merge_bits(array)
     shift = max(0, (bits & -bits).bit_length() - 1)
-    # The type of a negative number is signed.
-    dtype = np.min_scalar_type(min(-1, int(duals.min()) >> shift, ~(int(duals.max()) >> shift)))
-    values = np.right_shift(duals, shift, out=np.empty(len(duals), dtype), casting="unsafe")
+    dtype = np.min_scalar_type(~(magnitude_bits >> shift))  # That of a negative number is signed.
+    values = np.right_shift(array, shift, out=np.empty(len(array), dtype), casting="unsafe")
     return Piece(values, shift)
+
+
+@compile_kernel()
+def _merge_bits(values: Integers) -> tuple[int, int]:
+    """Return the union of the bits of values, and that of the bits that differ from their sign."""
+    bits = magnitude_bits = 0
+    for index in range(len(values)):
+        bits |= values[index]
+        magnitude_bits |= values[index] ^ values[index] >> 63
+    return bits, magnitude_bits
 
 
 def expand_duals(duals: AnyDuals, memory: ReusableMemory) -> Integers:
     """Return a copy."""
     source, threads = concatenate_duals([duals]), memory.threads
     target: Integers = memory.allocate_array((len(duals),), np.dtype(np.int64))
-    threads.map_items(lambda rows: source[rows].copy_values(target[rows]), _split_rows(target, 16))
+    threads.map_items(lambda rows: source[rows].copy_values(target[rows]), _split_rows(target, 4))
     return target
 
 

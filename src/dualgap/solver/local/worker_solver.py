@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.block import decode_changes, decode_matrix, decode_vector
@@ -93,6 +94,7 @@ class WorkerSolver:
         self.threads, self._can_copy_rows = threads, can_copy_rows
         self._scan_solver: WorkerSolver | None = None
         self._dual_memory = ReusableMemory(threads)
+        self._generator = np.random.default_rng(0)  # That of the last pass.
         self._create_space((), {})
 
     @property
@@ -254,14 +256,8 @@ class WorkerSolver:
         repair = parameters.dense.integer_repair
         if repair is not None and any(item.key == repair.block_key for item in step.selection):
             runner.change_duals(*choose_dual_changes(problem, repair, rows, duals, generator))
-        totals, factor = runner.merge_threads(), b""
+        totals, self._generator = runner.merge_threads(), generator
         probe_sums = runner.combine_probe_sums(totals.probe_sums, row_count == len(duals))
-        if parameters.resets_metric or parameters.measures_gram:
-            factor = self._compute_dense_factor(step, duals, runner.progress).tobytes()
-        sample = b""
-        if parameters.sample_fraction:
-            sample = sample_rows(problem, parameters, blocks, step.selection, duals, generator)
-            self._space.unmap_copied_blocks()
         report = WorkerReport(
             len(duals),
             row_count,
@@ -270,20 +266,33 @@ class WorkerSolver:
             PassMeasures(*totals.measures.tolist()),
             thread_count,
             totals.dense_sums.tobytes(),
-            factor,
+            b"",
             runner.progress,
             step.selection[0].key if settings.is_repair else None,
             self._model.encode_frequent_sums(problem, step.models, parameters.frequent_features),
             probe_sums=tuple(probe_sums.tolist()),
-            row_sample=sample,
         )
         return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
 
     def encode_updates(
         self, result: StepResult, is_cancelled: Callable[[], bool] = lambda: False
     ) -> StepResult:
-        """Complete the result of the solve_step that has just ended, unless it is cancelled."""
+        """Add the updates of the solve_step that has just ended, unless it is cancelled."""
         return replace(result, updates=self._model.encode_updates(is_cancelled))
+
+    def add_curvature(self, step: StepInput, result: StepResult) -> StepResult:
+        """Complete the report of the last solve_step. No update or dual depends on this."""
+        parameters, report, duals = step.parameters, result.report, result.duals
+        assert duals is not None
+        if parameters.resets_metric or parameters.measures_gram:
+            factor = self._compute_dense_factor(step, duals, report.slope_fraction)
+            report = structs.replace(report, dense_matrix=factor.tobytes())
+        if parameters.sample_fraction:
+            blocks = [self.blocks[item.key] for item in step.selection]
+            arguments = step.problem, parameters, blocks, step.selection, duals, self._generator
+            report = structs.replace(report, row_sample=sample_rows(*arguments))
+            self._space.unmap_copied_blocks()
+        return replace(result, report=report)
 
     def _choose_scan_solver(self, step: StepInput) -> "WorkerSolver":
         """Statistics have sums for all features of a space, so a few blocks get their own."""
