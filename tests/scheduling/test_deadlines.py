@@ -15,6 +15,7 @@ from tests.protocol.builders import ATTEMPT_ID, BASE, create_group, create_repor
 def create_times(seconds, worker_count, last_weight=1.0, probes=("probe",)):
     """The first workers have reported after seconds, and the others are pending."""
     request = SimpleNamespace(attempt_id=ATTEMPT_ID, base=BASE, phase="pass")
+    request.shards = SimpleNamespace(shard_count=1)
     request.parameters = SimpleNamespace(
         kind=StepKind.SOLVE, probes=probes, resets_metric=False, proximal=SimpleNamespace(sigma=0.0)
     )

@@ -10,6 +10,8 @@ from dualgap.transport.calls import Request
 # The leader's epoch and a counter. Ids are never reused, and a larger id supersedes a smaller one.
 AttemptId = tuple[int, int]
 MIN_HEARTBEAT_SECONDS = 0.15
+# A task's recent speed is that during this fraction of the time for its stage so far.
+RECENT_FRACTION = 0.25
 
 
 class NodeIdentity(msgspec.Struct, frozen=True):
@@ -57,13 +59,15 @@ class TaskProgress(msgspec.Struct, frozen=True, array_like=True):
     """The state of a worker's task on its own blocks.
 
     seconds has the time so far of each stage that has started: the preparation, the rows and the
-    sending. row_seconds is the time for all rows at the recent speed, or 0 if that is unknown.
+    sending. row_seconds is the time for all rows at the recent speed, and remaining_seconds is
+    that for the rest of the sending. Each is 0 if it is unknown.
     """
 
     attempt_id: AttemptId
     seconds: tuple[float, ...]
     fraction: float = 0.0
     row_seconds: float = 0.0
+    remaining_seconds: float = 0.0
 
 
 class NodeLoad(msgspec.Struct, frozen=True):

@@ -6,27 +6,31 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from dualgap.membership.heartbeats import TaskProgress
+from dualgap.membership.heartbeats import RECENT_FRACTION, TaskProgress
 from dualgap.scheduling.assignment import MAX_BACKUP_WORKER_COUNT
 from dualgap.scheduling.job_slots import OPERATION
 from dualgap.scheduling.progress import StageSeconds, estimate_stages, split_stages
 from dualgap.scheduling.throughput import NOISE_SECONDS
 from dualgap.scheduling.timing import MIN_DEADLINE_SECONDS, Timing, compute_deadline, count_quorum
 from dualgap.solver.parameters import StepKind
-from dualgap.training.attempt import Attempt
+from dualgap.training.attempt import Attempt, Task
 
 # An owner without a forecast is late after this multiple of the median time, and any other after
-# its square.
+# its square. So is a backup task, among those of its owner.
 LATE_FACTOR = 1.5
-# A backup task is late after this multiple of the others' time. A pass closes after this multiple
-# of the time at which its owners are late.
+# Until half of its owner's tasks have ended, a backup task is late after this multiple of others'
+# time. A pass closes after this multiple of the time at which its owners are late.
 TIMEOUT_FACTOR = 2.0
 # An owner is overdue if it has started no row, or needs this multiple of the typical time for them.
 OVERDUE_FACTOR = 3.5
 # Backup tasks also load and number their rows, which multiplies the time that the owner needs.
 BACKUP_COST = 3.0
+# Each task also takes this long for each shard, however few rows it has.
+TASK_SECONDS_PER_SHARD = 1e-3
+# Backup tasks compute in turn, so they slow their worker's own task down by at most this factor.
+BACKUP_CONTENTION = 2.0
 # Backup tasks load the servers, so they must be expected to save this fraction of the median time.
-MIN_GAIN = 0.2
+MIN_GAIN = 0.1
 # Until two thirds have reported, workers on shared cores can still speed up. The gain must then be
 # this fraction, and also this many seconds or a whole median.
 MIN_EARLY_GAIN, MIN_EARLY_GAIN_SECONDS = 0.4, 2.0
@@ -38,8 +42,8 @@ SILENCE_FRACTION = 0.25
 # The reports of this fraction of the owners give the typical times. One with less than the second
 # fraction of the median work says little about the others' times.
 MIN_REPORTED_FRACTION, MIN_TYPICAL_WORK = 0.1, 0.5
-# Until then, so does the progress of most owners, from this fraction of their rows on.
-MIN_TYPICAL_PROGRESS = 0.5
+# Until then, so does the progress of most owners, after this fraction or time of their rows.
+MIN_TYPICAL_PROGRESS, MIN_TYPICAL_SECONDS = 0.5, 2.0
 # Among fewer owners, backup tasks cost a pass more than omitted rows, unless it may end the job.
 MIN_BACKUP_PASS_OWNER_COUNT = 16
 
@@ -58,6 +62,13 @@ class BackupPlan(NamedTuple):
     worker_ids: list[str]
     task_count: int
     end_time: float
+
+
+class _BackupEnd(NamedTuple):
+    """seconds excludes the wait for the worker's earlier backup tasks."""
+
+    time: float
+    seconds: float
 
 
 class AttemptTimes:
@@ -89,10 +100,16 @@ class AttemptTimes:
         self.allows_backups = attempt.request.phase != "pass" or (
             (is_large or needs_all_rows) and not parameters.proximal.sigma
         )
+        count = sum(len(group.block_ids) for part in attempt.groups.values() for group in part)
+        self._selected_fraction = (
+            sum(map(len, attempt.selected_ids.values())) / max(1, count) or 1.0
+        )
         self.job_counts = Counter[str]()
         self._neighbors: dict[str, set[str]] = {}
         self._owner_seconds: list[float] = []
         self._backup_seconds: list[float] = []
+        self._backup_ends = defaultdict[str, list[_BackupEnd]](list)  # By owner.
+        self._backup_end_times: dict[str, float] = {}  # The last one of each worker.
         self._reported_stages: list[StageSeconds] = []
         self._running_stages: dict[str, StageSeconds] = {}
         self._typical: StageSeconds | None = None
@@ -100,6 +117,7 @@ class AttemptTimes:
         self._progress: dict[str, list[tuple[TaskProgress, float]]] = {}
         self._start_times: dict[str, float] = {}
         self._backup_work: dict[str, float] = {}
+        self._undisturbed_ids: set[str] = set()  # Backup tasks that started on an idle worker.
         self._added_work = defaultdict[str, float](float)
         self._last_report_time = self._obstruction_time = 0.0
 
@@ -117,23 +135,31 @@ class AttemptTimes:
 
     def record_start(self, task_id: str, time: float, work: float) -> None:
         self._start_times[task_id], self._backup_work[task_id] = time, work
-        self._added_work[self._attempt.tasks[task_id].worker_id] += BACKUP_COST * work
+        worker_id = self._attempt.tasks[task_id].worker_id
+        if not (self._added_work[worker_id] or worker_id in self._attempt.pending_tasks):
+            self._undisturbed_ids.add(task_id)
+        self._added_work[worker_id] += BACKUP_COST * work
 
     def record_progress(self, owner_id: str, progress: TaskProgress, time: float) -> None:
         if not (last := self._progress.get(owner_id, [])[-1:]) or last[0][0] is not progress:
             self._progress[owner_id] = [*last, (progress, time)]
-            if (
-                progress.fraction >= MIN_TYPICAL_PROGRESS
-                and (work := self._work[owner_id]) >= MIN_TYPICAL_WORK
-            ):
+            is_measured = progress.fraction >= MIN_TYPICAL_PROGRESS or (
+                progress.row_seconds and progress.seconds[1] >= MIN_TYPICAL_SECONDS
+            )
+            if is_measured and (work := self._work[owner_id]) >= MIN_TYPICAL_WORK:
                 stages = StageSeconds(progress.seconds[0], progress.row_seconds, 0.0)
                 self._running_stages[owner_id] = stages.multiply_seconds(1 / work)
                 self._typical = None
 
     def record_report(self, task_id: str, time: float) -> None:
         if (result := self._attempt.reports.get(task_id)) is None:
-            self._backup_seconds.append(time - self._start_times[task_id])
-            self._timing.backup_seconds.append(self._backup_seconds[-1])
+            task, start_time = self._attempt.tasks[task_id], self._start_times[task_id]
+            seconds = time - max(start_time, self._backup_end_times.get(task.worker_id, 0.0))
+            self._backup_seconds.append(time - start_time)
+            self._backup_ends[task.owner_id].append(_BackupEnd(time, seconds))
+            self._backup_end_times[task.worker_id] = time
+            if task_id in self._undisturbed_ids:
+                self._timing.backup_seconds.append(seconds)
         else:
             stages = split_stages(result)
             self._owner_seconds.append(max(time, sum(stages)))
@@ -192,11 +218,17 @@ class AttemptTimes:
 
         def estimate_end_time(key: str, progress: TaskProgress, progress_time: float) -> float:
             assert typical is not None
-            stages = estimate_stages(progress, typical.multiply_seconds(self._work[key]))
+            contention = BACKUP_CONTENTION if key in busy_ids else 1.0
+            stages = estimate_stages(
+                progress, typical.multiply_seconds(self._work[key]), contention
+            )
             return max(time, progress_time + sum(stages) - sum(progress.seconds))
 
         if time <= 2 * self._obstruction_time or not (typical := self._get_typical_stages()):
             return {}
+        tasks, recent_time = self._attempt.pending_tasks.items(), (1 - RECENT_FRACTION) * time
+        busy_ids = {task.worker_id for key, task in tasks if key in self._backup_work}
+        busy_ids.update(key for key, end in self._backup_end_times.items() if end > recent_time)
         return {
             key: min(estimate_end_time(key, *sample) for sample in samples)
             for key, samples in self._progress.items()
@@ -231,10 +263,10 @@ class AttemptTimes:
     ) -> dict[str, float]:
         """Return when each worker is expected to have finished its tasks."""
         free_times = {key: forecast.get(key, time) for key in worker_ids}
-        cost = self._estimate_backup_seconds()
+        fixed, cost = self._estimate_backup_seconds()
         for task_id, task in self._attempt.pending_tasks.items():
-            if task.worker_id in free_times:
-                free_times[task.worker_id] += cost * self._backup_work.get(task_id, 0.0)
+            if task.worker_id in free_times and task_id in self._backup_work:
+                free_times[task.worker_id] += fixed + cost * self._backup_work[task_id]
         return free_times
 
     def plan_backups(
@@ -242,16 +274,18 @@ class AttemptTimes:
     ) -> BackupPlan:
         """The attempt cannot end before the median worker, so all earlier ones are candidates.
 
-        fraction is that of the owner's blocks. Each task has fixed costs, so a late backup task
-        mostly moves as a whole.
+        fraction is that of the owner's blocks. No task is mostly fixed costs, and a late backup
+        task mostly moves as a whole.
         """
-        task_count = max(1, round(fraction * min(MAX_BACKUP_WORKER_COUNT, len(free_times))))
-        ordered, cost = sorted(free_times.values()), work * self._estimate_backup_seconds()
+        (fixed, cost), ordered = self._estimate_backup_seconds(), sorted(free_times.values())
+        max_count = min(fraction * min(MAX_BACKUP_WORKER_COUNT, len(ordered)), work * cost / fixed)
         median = statistics.median_low(ordered)
-        end_time = min(
-            max(median, time) + cost / count for count, time in enumerate(ordered[:task_count], 1)
+        end_time, task_count = min(
+            (max(median, time) + fixed + work * cost / count, count)
+            for count, time in enumerate(ordered[: max(1, round(max_count))], 1)
         )
-        worker_ids = [key for key, time in free_times.items() if time <= end_time]
+        start_time = max(median, ordered[task_count - 1])
+        worker_ids = [key for key, time in free_times.items() if time <= start_time]
         worker_ids.sort(key=free_times.__getitem__)
         end_time = max(end_time, ordered[0] + statistics.median(self._timing.backup_seconds or [0]))
         has_quorum = len(self._owner_seconds) >= count_quorum(len(self._work))
@@ -272,23 +306,34 @@ class AttemptTimes:
         return self._work.get(owner_id, 1.0)
 
     def list_late_backups(self, time: float) -> list[str]:
-        """A worker runs its backup tasks together, so each extends the timeout."""
+        """An owner's tasks start together, so the first half shows when the others should end.
+
+        Before that, each of a worker's tasks extends their timeout, because they run in turn.
+        """
+
+        def is_late(task_id: str, task: Task) -> bool:
+            is_busy = task.worker_id in attempt.pending_tasks
+            ends = self._backup_ends.get(task.owner_id, [])
+            if len(ends) >= pending_counts[task.owner_id]:
+                seconds = statistics.median_high(item.seconds for item in ends)
+                seconds *= LATE_FACTOR * (1 + is_busy + self.job_counts[task.worker_id])
+                end_time = statistics.median_high(item.time - item.seconds for item in ends)
+                return time > max(end_time, self._start_times[task_id]) + seconds + NOISE_SECONDS
+            count = task_counts[task.worker_id] + self.job_counts[task.worker_id]
+            return not is_busy and time > self._start_times[task_id] + timeout * count
+
         attempt = self._attempt
-        task_ids = [key for key in attempt.pending_tasks if key not in attempt.groups]
-        if len(self._backup_seconds) >= max(1, len(task_ids)):
-            timeout = TIMEOUT_FACTOR * max(self._backup_seconds) + NOISE_SECONDS
-        else:
-            timeout = max(
-                self._timing.get_stall_seconds(), TIMEOUT_FACTOR * self._estimate_median(0)
-            )
-        counts = Counter(attempt.tasks[key].worker_id for key in task_ids) + self.job_counts
-        return [
-            key
-            for key in task_ids
-            if attempt.tasks[key].worker_id not in attempt.pending_tasks
-            and time > 2 * self._obstruction_time
-            and time - self._start_times[key] > timeout * counts[attempt.tasks[key].worker_id]
-        ]
+        if time <= 2 * self._obstruction_time:
+            return []
+        tasks = {
+            key: item for key, item in attempt.pending_tasks.items() if key in self._start_times
+        }
+        task_counts = Counter(task.worker_id for task in tasks.values())
+        pending_counts = Counter(task.owner_id for task in tasks.values())
+        timeout = max(self._timing.get_stall_seconds(), TIMEOUT_FACTOR * self._estimate_median(0))
+        if len(self._backup_seconds) >= max(1, len(tasks)):
+            timeout = TIMEOUT_FACTOR * statistics.median_high(self._backup_seconds) + NOISE_SECONDS
+        return [key for key, task in tasks.items() if is_late(key, task)]
 
     def _get_typical_stages(self) -> StageSeconds | None:
         """Before enough reports, use the progress once most owners are far enough."""
@@ -301,10 +346,12 @@ class AttemptTimes:
             self._typical = StageSeconds(*map(statistics.median, zip(*stages, strict=True)))
         return self._typical
 
-    def _estimate_backup_seconds(self) -> float:
-        """Return the total time of the backup tasks for the median work."""
-        typical = self._get_typical_stages()
-        return BACKUP_COST * (sum(typical) if typical else self._timing.get_round_seconds())
+    def _estimate_backup_seconds(self) -> tuple[float, float]:
+        """Return the fixed time of each backup task, and the rest of all for the median work."""
+        fixed = TASK_SECONDS_PER_SHARD * self._attempt.request.shards.shard_count
+        if typical := self._get_typical_stages():
+            return fixed, BACKUP_COST * max(0.0, sum(typical) - fixed)
+        return fixed, BACKUP_COST * self._selected_fraction * self._timing.get_round_seconds()
 
     def _estimate_median(self, pending_count: int) -> float:
         """Return that of the owners that have not failed, or a round's time if most are pending."""

@@ -7,6 +7,10 @@ from dualgap.training.messages import WorkerResult
 
 # A lower recent speed is that of a stall, which does not last until the sending.
 MAX_SLOWDOWN = 5.0
+# Delays are heavy-tailed: an overdue stage needs this multiple of its delay so far.
+OVERDUE_COST = 3.0
+# Preparations differ by this fraction of a task even among equally fast workers.
+PREPARATION_NOISE = 0.5
 
 
 class StageSeconds(NamedTuple):
@@ -28,22 +32,37 @@ def split_stages(result: WorkerResult) -> StageSeconds:
     return StageSeconds(preparation, phases["pass"] / max(result.completed_fraction, 1e-6), sending)
 
 
-def estimate_stages(progress: TaskProgress, typical: StageSeconds) -> StageSeconds:
-    """A worker keeps the speed of its recent rows. Nothing shows how much of another stage remains,
-    so one that is overdue is expected to take as long again."""
+def estimate_stages(
+    progress: TaskProgress, typical: StageSeconds, contention: float = 1.0
+) -> StageSeconds:
+    """A worker keeps the speed of its recent rows or shards. The rest of a stage without progress
+     follows from the time by which it is overdue.
 
-    def estimate_total(seconds: float, expected: float) -> float:
-        return seconds + abs(expected - seconds)
+    A slowdown by up to the factor contention is due to other tasks, and is assumed to end.
+    """
 
-    slowdown = min(MAX_SLOWDOWN, max(1.0, progress.row_seconds / max(typical.rows, 1e-6)))
+    def estimate_total(seconds: float, expected: float, limit: float) -> float:
+        return max(expected, seconds + OVERDUE_COST * max(0.0, seconds - limit))
+
+    row_seconds = max(min(progress.row_seconds, typical.rows), progress.row_seconds / contention)
+    slowdown = min(MAX_SLOWDOWN, max(1.0, row_seconds / max(typical.rows, 1e-6)))
     sending = typical.sending * slowdown
     match progress.seconds:
         case [preparation]:
-            return typical._replace(preparation=estimate_total(preparation, typical.preparation))
-        case [preparation, rows] if progress.row_seconds:
-            remaining = (1 - progress.fraction) * progress.row_seconds
-            return StageSeconds(preparation, rows + remaining, sending)
+            total = estimate_total(
+                preparation, typical.preparation, typical.preparation * contention
+            )
+            # A delay that is short in comparison with the task says little about the speed.
+            reference = typical.preparation + PREPARATION_NOISE * sum(typical) + 1e-6
+            slowdown = min(MAX_SLOWDOWN, 1 + (total - typical.preparation) / reference / contention)
+            return typical.multiply_seconds(slowdown)._replace(preparation=total)
+        case [preparation, rows] if row_seconds:
+            return StageSeconds(preparation, rows + (1 - progress.fraction) * row_seconds, sending)
         case [preparation, rows]:
-            return StageSeconds(preparation, estimate_total(rows, typical.rows), sending)
+            total = estimate_total(rows, typical.rows, typical.rows * contention)
+            return StageSeconds(preparation, total, sending)
     preparation, rows, seconds = progress.seconds
-    return StageSeconds(preparation, rows, estimate_total(seconds, sending))
+    if progress.remaining_seconds:
+        return StageSeconds(preparation, rows, seconds + progress.remaining_seconds / contention)
+    limit = max(sending, typical.sending * contention)
+    return StageSeconds(preparation, rows, estimate_total(seconds, sending, limit))

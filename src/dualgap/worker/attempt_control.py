@@ -8,15 +8,15 @@ from itertools import pairwise
 from typing import TypeVar
 
 from dualgap.errors import InternalError, UnavailableError
-from dualgap.membership.heartbeats import TaskProgress
+from dualgap.membership.heartbeats import RECENT_FRACTION, TaskProgress
 from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.training.messages import ReviseAttempt, RunAttempt
 
 Reply = TypeVar("Reply")
 RETRY_SECONDS = 0.1
 MIN_PASS_FRACTION = 0.2
-# The recent speed is that during this fraction of the time for the rows so far.
-RECENT_FRACTION = 0.25
+# Several threads start their shards at once, so fewer show no speed.
+MIN_MEASURED_SHARD_COUNT = 32
 
 
 class ShardUnavailableError(UnavailableError):
@@ -26,8 +26,8 @@ class ShardUnavailableError(UnavailableError):
 
 
 class AttemptControl:
-    """Create it when request arrives. Only start_rows, its result and end_rows may be called from
-    another thread.
+    """Create it when request arrives. Only start_rows, its result, end_rows and start_shard may be
+    called from another thread.
 
     updates are those that the task has staged, which the new server of a shard needs again.
     addresses has the current one of each shard. is_replaced means that the attempt continues
@@ -45,6 +45,7 @@ class AttemptControl:
         # A time, and the fraction of the rows that had been started before it.
         self._samples: list[tuple[float, float]] = []
         self._get_fraction: Callable[[], float] = float
+        self._shard_times: list[float] = []
         self._calls: dict[int, asyncio.Timeout] = {}
 
     def revise_attempt(self, revision: ReviseAttempt) -> None:
@@ -81,6 +82,11 @@ class AttemptControl:
     def end_rows(self) -> None:
         self._stage_times.append(self._get_time())
 
+    def start_shard(self) -> bool:
+        """Note that the encoding of an update starts. Return whether the task is cancelled."""
+        self._shard_times.append(self._get_time())
+        return self.is_cancelled
+
     def get_progress(self) -> TaskProgress:
         times, samples = [*self._stage_times, self._get_time()], list(self._samples)
         seconds = tuple(max(0.0, end - start) for start, end in pairwise(times))
@@ -95,7 +101,19 @@ class AttemptControl:
         start_time, start_fraction = samples[max(0, index - 2)]
         row_seconds = (end_time - start_time) / (fraction - start_fraction)
         fraction = 1.0 if is_complete else fraction
-        return TaskProgress(self.request.attempt_id, seconds, fraction, row_seconds)
+        remaining_seconds = self._estimate_encoding_seconds(times[-1])
+        return TaskProgress(
+            self.request.attempt_id, seconds, fraction, row_seconds, remaining_seconds
+        )
+
+    def _estimate_encoding_seconds(self, time: float) -> float:
+        """After the last shard, the pushes are expected to take as long again as so far."""
+        if len(times := list(self._shard_times)) < MIN_MEASURED_SHARD_COUNT:
+            return 0.0
+        index = bisect_left(times, time - RECENT_FRACTION * (time - times[0]))
+        count = max(MIN_MEASURED_SHARD_COUNT, len(times) - index)
+        seconds = (time - times[-count]) / count * (len(self.addresses) - len(times))
+        return max(seconds, time - times[-1])
 
     async def call_shard(self, index: int, call: Callable[[str], Awaitable[Reply]]) -> Reply:
         """Repeat call with the shard's current address until it succeeds or the timeout ends."""

@@ -43,6 +43,8 @@ MAX_CHAIN_LENGTH = 12
 # Encoding the duals of fewer rows takes less time than a switch to another thread and back.
 MAX_INLINE_ROW_COUNT = 2**15
 Result = TypeVar("Result")
+# One backup task transfers while another computes. More would only share the link and the memory.
+MAX_RUNNING_BACKUP_COUNT = 2
 # The results of a job's recent steps, by the next round and the state of their staged duals.
 RecentResults = dict[tuple[int, Digest | None], StepResult]
 
@@ -67,6 +69,7 @@ class WorkerJob:
         self._preparation = TaskSet()
         self._last_control: AttemptControl | None = None
         self._backup_lock = asyncio.Lock()
+        self._backup_slots = asyncio.Semaphore(MAX_RUNNING_BACKUP_COUNT)
 
     async def load_blocks(self, request: LoadBlocks) -> int:
         """Return the stored size of the blocks that were not in memory."""
@@ -102,7 +105,8 @@ class WorkerJob:
         job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem)
         job._blocks = {block.block_id: block for block in request.blocks}
         with contextlib.closing(store):
-            return await job.run_attempt(control)
+            async with self._backup_slots:
+                return await job.run_attempt(control)
 
     async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
         if control.request.phase != "pass" or not self._exchange.is_prefetching(control.request):
@@ -162,7 +166,7 @@ class WorkerJob:
                     transfers.append(tasks.start_task(put))
                 if request.phase == "pass":
                     result = await store.run_solver(
-                        WorkerSolver.encode_updates, result, lambda: control.is_cancelled
+                        WorkerSolver.encode_updates, result, control.start_shard
                     )
                 timer.end_phase("encode")
                 if not request.is_evaluation:

@@ -59,7 +59,6 @@ class TaskRunner:
         self._call_tasks: dict[str, asyncio.Task[None]] = {}
         # The workers that get no further task, and those of them whose calls have failed.
         self._late_ids, self._failed_ids = {NO_WORKER}, {NO_WORKER}
-        self._backup_worker_ids: set[str] = set()
         # The owners for whose blocks a report has arrived since the last update.
         self._reported_owner_ids: set[str] = set()
         # The last time at which every missing block had a worker that was not late.
@@ -159,7 +158,11 @@ class TaskRunner:
         attempt, seconds = self._attempt, self._get_elapsed_seconds()
         silence_seconds = self._times.compute_silence_seconds(seconds)
         race_count = self._times.count_allowed_races()
-        late_tasks = set(self._times.list_late_backups(seconds))
+        late_backups = set(self._times.list_late_backups(seconds))
+        # A worker's own task is not late merely because its backup task is.
+        late_tasks = {
+            key for key in late_backups if attempt.tasks[key].worker_id not in attempt.pending_tasks
+        }
         forecast, is_blocked = self._times.forecast_owners(seconds), False
         if seconds > deadlines.late_seconds:
             missing_ids = attempt.groups.keys() & (attempt.pending_tasks.keys() | self._failed_ids)
@@ -183,15 +186,13 @@ class TaskRunner:
         self._reported_owner_ids.clear()
         task_count = len(attempt.tasks)
         for task_id in list(self._open_ids):
-            is_late = attempt.tasks[task_id].worker_id in self._late_ids
+            is_late = attempt.tasks[task_id].worker_id in self._late_ids or task_id in late_backups
             if is_late or task_id not in attempt.pending_tasks:
                 is_blocked |= not self._divide_task(task_id, forecast)
                 if len(attempt.tasks) - task_count >= MAX_STARTED_COUNT:
                     break  # Many may fail at once, and heartbeats must not wait.
         for owner_id in sorted(forecast, key=forecast.__getitem__, reverse=True):
-            # Loading its backup tasks slows a worker down, which must not start further ones.
-            is_exempt = owner_id in self._late_ids or owner_id in self._backup_worker_ids
-            if owner_id in self._open_ids and not is_exempt:
+            if owner_id in self._open_ids and owner_id not in self._late_ids:
                 is_allowed = self._times.count_allowed_races() > 0
                 if not (is_allowed and self._divide_task(owner_id, forecast, forecast[owner_id])):
                     break
@@ -230,7 +231,6 @@ class TaskRunner:
             for worker_id, ids in parts.items():
                 backup = Task(worker_id, task.owner_id, pool.group_index.select_groups(ids))
                 self._open_ids[backup_id := attempt.add_task(backup)] = None
-                self._backup_worker_ids.add(worker_id)
                 times.record_start(backup_id, seconds, block_work * len(ids))
                 blocks = pool.table.get_encoded_blocks(ids)
                 self._start_call(backup_id, RunTask(self._create_request(backup_id), blocks))
