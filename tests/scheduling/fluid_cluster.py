@@ -80,11 +80,12 @@ class FluidTask:
 class FluidCluster:
     """slow_count workers are slow, and others are selected every SELECTION_SECONDS.
 
-    killed_count workers exit after a second. backup_seconds sums the time of the workers' cores.
+    killed_count workers exit after a second. A worker with a backup task is stall times slower
+    than sharing explains. backup_seconds sums the time of the workers' cores.
     """
 
-    def __init__(self, costs, seed, worker_count=64, slow_count=3, killed_count=0):
-        self.costs, self.random = costs, random.Random(seed)
+    def __init__(self, costs, seed, worker_count=64, slow_count=3, killed_count=0, stall=1.0):
+        self.costs, self.stall, self.random = costs, stall, random.Random(seed)
         self.ids = [f"worker-{index}" for index in range(worker_count)]
         self.speeds = {key: self.random.lognormvariate(0, 0.15) for key in self.ids}
         self.slow_ids = [self.random.sample(self.ids, slow_count) for _ in range(10)]
@@ -199,9 +200,10 @@ class FluidCluster:
         tasks = self.tasks[worker_id]
         backups = [key for key, task in tasks.items() if task.is_backup][:MAX_RUNNING_BACKUP_COUNT]
         loading = [key for key in backups if tasks[key].index == 0]
-        computing = [key for key in backups if tasks[key].index][:1] + [*tasks.keys() & {worker_id}]
+        computing = [key for key in backups if tasks[key].index][:1]
+        computing += tasks.keys() & {worker_id}
         count = len(computing) + (self.preparation[worker_id] > 0)
-        share = seconds * self.speeds[worker_id] / max(1, count)
+        share = seconds * self.speeds[worker_id] / max(1, count) / (self.stall if backups else 1)
         self.preparation[worker_id] -= share
         for key in loading + computing:
             task = tasks[key]

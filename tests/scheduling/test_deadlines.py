@@ -8,7 +8,7 @@ from dualgap.membership.heartbeats import TaskProgress
 from dualgap.scheduling.deadlines import AttemptTimes
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.parameters import StepKind
-from dualgap.training.attempt import Attempt
+from dualgap.training.attempt import Attempt, Task
 from tests.protocol.builders import ATTEMPT_ID, BASE, create_group, create_report
 
 
@@ -85,14 +85,15 @@ def test_worker_with_more_rows_gets_more_time():
         ((2.0, 8.0), 0.9, 6.0, 12.6),  # It has recovered.
         ((2.0, 8.0), 0.9, 30.0, 23.0),  # It has become five times slower.
         ((7.0, 3.0), 0.5, 6.0, 15.0),  # It has started late.
-        ((10.0,), 0.0, 0.0, 26.0),
+        ((10.0,), 0.0, 0.0, 74.0),  # Its preparation is far overdue, so all stages are slow.
+        ((2.5,), 0.0, 0.0, 21.79),  # It has started 7.5 s late, and is slightly overdue.
         ((2.0, 7.0, 1.0), 1.0, 6.0, 11.0),
     ],
 )
 def test_forecast_follows_the_recent_speed(seconds, fraction, row_seconds, expected):
     times = create_times([10.0] * 7, 64)
     record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, seconds, fraction, row_seconds), 10.0)
-    assert times.forecast_owners(10.0) == {"63": pytest.approx(expected)}
+    assert times.forecast_owners(10.0) == {"63": pytest.approx(expected, abs=0.01)}
 
 
 def test_single_slow_heartbeat_makes_nobody_late():
@@ -113,7 +114,7 @@ def test_no_forecast_precedes_a_tenth_of_the_reports_or_follows_an_obstruction()
 def test_progress_of_most_owners_exposes_a_straggler_before_any_report():
     times = create_times([], 64)
     record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (2.0, 4.0), 0.1, 40.0), 6.0)
-    for index in range(33):
+    for index in range(32):
         assert not times.forecast_owners(6.0)
         record_heartbeats(times, str(index), TaskProgress(ATTEMPT_ID, (2.0, 4.0), 0.5, 8.0), 6.0)
     forecast = times.forecast_owners(6.0)
@@ -126,7 +127,7 @@ def test_costly_backup_tasks_raise_the_threshold_of_a_race():
     times, free_times = create_times([10.0] * 43, 64), dict.fromkeys(map(str, range(43)), 12.0)
     assert times.plan_backups(1.0, 1.0, free_times).end_time < 17
     times._timing.backup_seconds.extend([9.0, 10.0, 25.0])
-    assert times.plan_backups(1.0, 1.0, free_times).end_time > 24
+    assert times.plan_backups(1.0, 1.0, free_times).end_time > 23
 
 
 @pytest.mark.parametrize(
@@ -156,4 +157,24 @@ def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
     assert 32 <= len(worker_ids) < 52 and worker_ids == list(free_times)[: len(worker_ids)]
     assert 20 < end_time < 21 and task_count == 16
     assert create_times([], 64).plan_backups(1 / 16, 1 / 16, free_times).task_count == 1
-    assert 17 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 18
+    assert 16 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 17
+
+
+def test_short_task_with_many_shards_gets_few_backup_tasks():
+    times, free_times = create_times([2.0] * 43, 64), dict.fromkeys(map(str, range(43)), 2.0)
+    times._attempt.request.shards.shard_count = 1024
+    assert times.plan_backups(1.0, 1.0, free_times).task_count == 3
+
+
+def test_forecast_follows_the_speed_of_the_encoding():
+    times = create_times([10.0] * 7, 64)
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (2.0, 6.0, 1.0), 1.0, 6.0, 8.0), 9.0)
+    assert times.forecast_owners(9.0) == {"63": pytest.approx(17.0)}
+
+
+@pytest.mark.parametrize(("row_seconds", "expected"), [(12.0, 11.0), (60.0, 31.0)])
+def test_forecast_discounts_the_contention_of_a_backup_task(row_seconds, expected):
+    times = create_times([10.0] * 7, 64)
+    times.record_start(times._attempt.add_task(Task("63", "62", ())), 4.0, 1 / 16)
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (2.0, 4.0), 0.5, row_seconds), 6.0)
+    assert times.forecast_owners(6.0) == {"63": pytest.approx(expected)}

@@ -8,12 +8,12 @@ NORMAL = dict.fromkeys("abcde", 1.0)
 SLOW = NORMAL | {"a": 5.0}
 
 
-def record_attempts(*attempts, seconds=(0.2, 2.8), deadline_seconds=10.0):
+def record_attempts(*attempts, seconds=(0.2, 2.8), deadline_seconds=10.0, pass_seconds=0.0):
     """Each attempt has the factor by which each worker is slower than seconds."""
     throughput = Throughput()
     for slowdowns in attempts:
         times = {key: AttemptTime(*np.multiply(seconds, item)) for key, item in slowdowns.items()}
-        throughput.record_attempt(times, deadline_seconds)
+        throughput.record_attempt(times, deadline_seconds, pass_seconds)
     return throughput
 
 
@@ -29,7 +29,7 @@ def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count):
     attempt = {str(index): slowdown for index, slowdown in enumerate(slowdowns)}
     first_shares, shares = (
         [*record_attempts(*[attempt] * count, seconds=(1, 2.3)).compute_shares(attempt).values()]
-        for count in (4, 16)
+        for count in (2, 16)
     )
     assert first_shares == [MIN_SHARE] * slow_count + [1] * (worker_count - slow_count)
     times = (slowdowns * (1 + 2.3 * np.array(shares) / np.mean(shares)))[slow_count:]
@@ -42,6 +42,13 @@ def test_share_falls_to_the_speed_once_delays_add_up_to_a_deadline(slowdown, att
     assert compute_share(*attempts[1:], NORMAL, *attempts[1:]) == 1
     assert slowdown * (0.2 + 2.8 * compute_share(*attempts)) == pytest.approx(3, rel=0.02)
     assert compute_share(*attempts * 9) == compute_share(*attempts)
+
+
+@pytest.mark.parametrize(("worker_count", "attempt_count"), [(8, 2), (64, 4)])
+def test_many_workers_with_long_passes_move_blocks_later(worker_count, attempt_count):
+    attempts = [dict.fromkeys(map(str, range(worker_count - 5)), 1.0) | SLOW] * attempt_count
+    assert compute_share(*attempts[1:], pass_seconds=2.8) == 1
+    assert compute_share(*attempts, pass_seconds=2.8) < 0.2
 
 
 def test_single_attempt_changes_no_share():

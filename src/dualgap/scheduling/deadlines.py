@@ -35,7 +35,7 @@ MIN_GAIN = 0.1
 # this fraction, and also this many seconds or a whole median.
 MIN_EARLY_GAIN, MIN_EARLY_GAIN_SECONDS = 0.4, 2.0
 # The loads of backup tasks delay other workers. So at most this fraction of the running owners is
-# raced at once, or this many.
+# raced at once, or this many. Forecasts start at most twice as many races in one attempt.
 MAX_RACED_FRACTION, MIN_RACE_LIMIT = 1 / 8, 2
 # A load can delay heartbeats, so a worker is silent only after this fraction of a round.
 SILENCE_FRACTION = 0.25
@@ -187,10 +187,13 @@ class AttemptTimes:
             for key in missing
         )
         median = self._estimate_median(len(pending)) * max(weights, default=1.0)
+        # A needless race in an evaluation stores nothing, and delays no preparation of a pass.
+        is_evaluation = attempt.request.phase == "evaluation"
+        noise_seconds = min(NOISE_SECONDS, median / 2) if is_evaluation else NOISE_SECONDS
 
         def compute_late_time(missing_count: int) -> float:
-            deadline = compute_deadline(median, missing_count, count)
-            return max(deadline, LATE_FACTOR * median + NOISE_SECONDS, 2 * self._obstruction_time)
+            deadline = compute_deadline(median, missing_count, count, noise_seconds)
+            return max(deadline, LATE_FACTOR * median + noise_seconds, 2 * self._obstruction_time)
 
         if not self.allows_backups and attempt.request.parameters.kind != StepKind.REPAIR:
             deadline = compute_deadline(median, len(pending), count)
@@ -248,7 +251,7 @@ class AttemptTimes:
         """Return those without a report whose rows the next passes would probably omit."""
         typical = self._get_typical_stages()
         is_small = self._owner_count < MIN_BACKUP_PASS_OWNER_COUNT
-        if not (typical and is_small and self._last_report_time > MIN_DEADLINE_SECONDS):
+        if not (typical and is_small and OVERDUE_FACTOR * sum(typical) > MIN_DEADLINE_SECONDS):
             return []
         return [
             key
@@ -297,6 +300,9 @@ class AttemptTimes:
         attempt = self._attempt
         raced_ids = attempt.divided_ids & attempt.groups.keys() & attempt.pending_tasks.keys()
         return self._race_limit - len(raced_ids)
+
+    def allows_early_race(self, started_count: int) -> bool:
+        return self.count_allowed_races() > 0 and started_count < 2 * self._race_limit
 
     def compute_silence_seconds(self, time: float) -> float:
         seconds = SILENCE_FRACTION * max(time, self._timing.get_round_seconds())

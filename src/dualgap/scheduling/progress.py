@@ -63,6 +63,7 @@ def estimate_stages(
             return StageSeconds(preparation, total, sending)
     preparation, rows, seconds = progress.seconds
     if progress.remaining_seconds:
-        return StageSeconds(preparation, rows, seconds + progress.remaining_seconds / contention)
+        total = seconds + progress.remaining_seconds / contention
+        return StageSeconds(preparation, rows, max(typical.sending, total))
     limit = max(sending, typical.sending * contention)
     return StageSeconds(preparation, rows, estimate_total(seconds, sending, limit))

@@ -11,8 +11,9 @@ MIN_SHARE, SLOW_SHARE, MAX_SHARE = 0.05, 0.5, 1.3
 # A speed changes once the delays of consecutive attempts add up to a deadline. A single one counts
 # for at most MAX_DELAY of it, and an attempt within TOLERANCE of the median ends the series.
 MAX_DELAY, TOLERANCE = 0.5, 0.15
-# From this many workers on it counts for half of that: backup tasks then cost each of them little.
-MANY_WORKER_COUNT = 16
+# It counts for half of that if a move costs more than backup tasks do: from this many workers on,
+# which share those tasks, and from a pass of this time on, whose features a receiver numbers again.
+MANY_WORKER_COUNT, LONG_PASS_SECONDS = 16, 1.0
 
 
 class AttemptTime(NamedTuple):
@@ -58,10 +59,14 @@ class Throughput:
             total_count, total_seconds = self._loads.get(worker_id, (0, 0.0))
             self._loads[worker_id] = total_count + byte_count, total_seconds + seconds
 
-    def record_attempt(self, times: Mapping[str, AttemptTime], deadline_seconds: float) -> None:
+    def record_attempt(
+        self, times: Mapping[str, AttemptTime], deadline_seconds: float, pass_seconds: float = 0.0
+    ) -> None:
+        """pass_seconds is that of Timing."""
         shares = self.compute_shares(times)
         self._speeds.update(shares)
-        self._max_delay = MAX_DELAY / (1 + (len(times) >= MANY_WORKER_COUNT))
+        is_move_costly = len(times) >= MANY_WORKER_COUNT and pass_seconds >= LONG_PASS_SECONDS
+        self._max_delay = MAX_DELAY / (1 + is_move_costly)
         seconds = {
             key: time.fixed_seconds + shares[key] * time.row_seconds + NOISE_SECONDS
             for key, time in times.items()

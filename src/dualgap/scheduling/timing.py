@@ -22,13 +22,18 @@ def count_quorum(worker_count: int) -> int:
     return worker_count - (worker_count + 1) // 3
 
 
-def compute_deadline(median_seconds: float, pending_count: int, worker_count: int) -> float:
+def compute_deadline(
+    median_seconds: float,
+    pending_count: int,
+    worker_count: int,
+    noise_seconds: float = NOISE_SECONDS,
+) -> float:
     """Return the time at which waiting has cost as much as the loss of the pending workers would.
 
     It falls toward median_seconds as reports arrive (journal/tasks.md).
     """
     ratio = pending_count / (worker_count - pending_count)
-    return median_seconds * (1 + LATE_ROW_COST * ratio) + NOISE_SECONDS
+    return median_seconds * (1 + LATE_ROW_COST * ratio) + noise_seconds
 
 
 class Timing:

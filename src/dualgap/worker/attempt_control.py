@@ -84,7 +84,8 @@ class AttemptControl:
 
     def start_shard(self) -> bool:
         """Note that the encoding of an update starts. Return whether the task is cancelled."""
-        self._shard_times.append(self._get_time())
+        if len(self.addresses) >= MIN_MEASURED_SHARD_COUNT:
+            self._shard_times.append(self._get_time())
         return self.is_cancelled
 
     def get_progress(self) -> TaskProgress:

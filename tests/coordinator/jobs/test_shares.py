@@ -316,11 +316,11 @@ def test_first_warm_pass_omits_no_row_of_a_slow_worker_whose_share_then_falls(ex
         experiment.machine.loop.slowdown_factor = 100
         options = JobOptions("second", "first", ("window",), gap=1e-6, warm_start=True)
         await simulation.client.send_change(api.SubmitJob(options))
-        await wait_until(lambda: len(experiment.block_counts) > 6)
+        await wait_until(lambda: len(experiment.block_counts) > 3)
         await simulation.client.send_change(api.CancelJob("second"))
-        statistics, first_pass, *_, fifth_pass = experiment.list_counts()[:6]
+        statistics, first_pass, second_pass = experiment.list_counts()[:3]
         assert min(statistics, first_pass) >= EQUAL_COUNT
-        assert 0 < fifth_pass < EQUAL_COUNT / 2, experiment.list_counts()
+        assert 0 < second_pass < EQUAL_COUNT / 2, experiment.list_counts()
         rounds = experiment.states[-1].list_rounds(experiment.get_job())
         assert not rounds[1].unevaluated_block_count
 

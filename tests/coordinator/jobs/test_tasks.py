@@ -242,14 +242,7 @@ def test_certificate_does_not_wait_for_a_straggler(monkeypatch, seed):
     require_evaluation_without_straggler(monkeypatch, 60, seed)
 
 
-WINS_RACE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the straggler reports before its backup tasks"
-)
-
-
-@pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[WINS_RACE] * (seed in (15, 17))) for seed in range(50)]
-)
+@pytest.mark.parametrize("seed", range(50))
 def test_certificate_never_waits_for_a_moderate_straggler(monkeypatch, seed):
     require_evaluation_without_straggler(monkeypatch, 25, seed)
 

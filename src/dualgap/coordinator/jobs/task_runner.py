@@ -59,6 +59,7 @@ class TaskRunner:
         self._call_tasks: dict[str, asyncio.Task[None]] = {}
         # The workers that get no further task, and those of them whose calls have failed.
         self._late_ids, self._failed_ids = {NO_WORKER}, {NO_WORKER}
+        self._early_race_count = 0  # Those that a forecast has started.
         # The owners for whose blocks a report has arrived since the last update.
         self._reported_owner_ids: set[str] = set()
         # The last time at which every missing block had a worker that was not late.
@@ -193,10 +194,11 @@ class TaskRunner:
                     break  # Many may fail at once, and heartbeats must not wait.
         for owner_id in sorted(forecast, key=forecast.__getitem__, reverse=True):
             if owner_id in self._open_ids and owner_id not in self._late_ids:
-                is_allowed = self._times.count_allowed_races() > 0
+                is_allowed = self._times.allows_early_race(self._early_race_count)
                 if not (is_allowed and self._divide_task(owner_id, forecast, forecast[owner_id])):
                     break
                 self._late_ids.add(owner_id)
+                self._early_race_count += 1
         if not is_blocked:
             self._progress_seconds = seconds
 

@@ -199,14 +199,19 @@ class WorkerPool:
             selected_ids, groups = attempt.selected_ids.get(key), attempt.groups[key]
             if not selected_ids or len(selected_ids) == sum(len(part.block_ids) for part in groups):
                 times[key] = AttemptTime(item.preparation + item.sending, item.rows / share)
-        # The times of a few blocks give no speed.
-        missed_ids = attempt.groups.keys() - stages if len(times) >= quorum else set()
+        # The times of a few blocks give no speed, but backup tasks show which owner was late.
+        has_speeds, missed_ids = len(times) >= quorum, attempt.groups.keys() - stages
+        if not has_speeds:
+            is_statistics = attempt.request.phase == "statistics"
+            missed_ids = (
+                attempt.groups.keys() & attempt.list_replacements() if is_statistics else set()
+            )
         # The time of a worker with more other work than the rest says nothing about its speed.
         can_measure = self._term.job_slots.can_measure_speeds(self.slot)
         shared_ids = attempt_times.job_counts if can_measure else attempt.groups
         times = {key: time for key, time in times.items() if key not in shared_ids}
         if len(times) >= quorum:
-            self._throughput.record_attempt(times, deadline_seconds)
+            self._throughput.record_attempt(times, deadline_seconds, self._timing.pass_seconds)
             # Rows that the first pass omits cost two rounds, so this awaits no second attempt.
             for key in attempt_times.list_overdue_owners():
                 if attempt.request.phase == "statistics" and key not in shared_ids:
@@ -216,7 +221,8 @@ class WorkerPool:
             if key in members and members[key].last_answered_time > self._attempt_time:
                 if key not in shared_ids:
                     self._throughput.record_missed_attempt(key, missed_delay)
-                self._missed_times.setdefault(key, self._attempt_time)
+                if has_speeds:
+                    self._missed_times.setdefault(key, self._attempt_time)
         self._needs_plan = True
         self.update_workers()
 
