@@ -22,3 +22,16 @@ def test_time_without_progress_lowers_the_speed_only_before_the_last_row(
     progress = control.get_progress()
     assert (progress.seconds, progress.fraction) == ((0.0, state.time), last_fraction)
     assert progress.row_seconds == pytest.approx(row_seconds)
+
+
+@pytest.mark.parametrize(("shard_count", "expected"), [(10, 0.0), (200, 8.0), (1000, 0.005)])
+def test_remaining_time_of_the_encoding_follows_the_recent_shards(shard_count, expected):
+    state, servers = SimpleNamespace(time=0.0), ShardServers.create(["server"] * 1000)
+    control = AttemptControl(SimpleNamespace(attempt_id=(1, 1), shards=servers), lambda: state.time)
+    control.start_rows(lambda: 1.0, 0.0)()
+    control.end_rows()
+    for index in range(shard_count):
+        state.time += 0.002 if index < 100 else 0.01
+        assert not control.start_shard()
+    state.time += 0.005
+    assert control.get_progress().remaining_seconds == pytest.approx(expected, rel=0.02)

@@ -203,9 +203,7 @@ class WorkerPool:
         has_speeds, missed_ids = len(times) >= quorum, attempt.groups.keys() - stages
         if not has_speeds:
             is_statistics = attempt.request.phase == "statistics"
-            missed_ids = (
-                attempt.groups.keys() & attempt.list_replacements() if is_statistics else set()
-            )
+            missed_ids = attempt.groups.keys() & attempt.divided_ids if is_statistics else set()
         # The time of a worker with more other work than the rest says nothing about its speed.
         can_measure = self._term.job_slots.can_measure_speeds(self.slot)
         shared_ids = attempt_times.job_counts if can_measure else attempt.groups
