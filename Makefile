@@ -9,6 +9,8 @@ PYTEST := PATH="$(abspath $(BIN)):$$PATH" $(BIN)/pytest --dist worksteal
 TEST_PROCESSES ?= $(shell echo $$(( 5 * $$(nproc) / 4 )))
 # A fault test's cluster needs two cores. On one, its readers leave little CPU time for rounds.
 FAULT_TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+UNIT_TEST_PACKAGES := formats membership model node operations protocol rows runtime scheduling \
+	scoring server solver storage synthetic training transport worker
 
 # Debian 12 installs etcd 3.4, and some tests also run 3.5.
 export ETCD_35_DIRECTORY ?= $(abspath .venv/etcd/usr/bin)
@@ -17,7 +19,7 @@ export ETCD_35_DIRECTORY ?= $(abspath .venv/etcd/usr/bin)
 unexport PYTHONDONTWRITEBYTECODE
 MAKEFLAGS += --no-print-directory
 
-.PHONY: demo test lint references system-packages
+.PHONY: demo test test-unit lint references system-packages
 
 demo: .venv/installed
 	@$(MAKE) --jobs $(COMPILED)
@@ -27,6 +29,10 @@ test: .venv/installed
 	@$(MAKE) --jobs $(COMPILED) system-packages $(ETCD_35_DIRECTORY)/etcd $(BIN)/promtool lint
 	$(PYTEST) --numprocesses $(TEST_PROCESSES) --maxprocesses 16 --ignore tests/faults
 	$(PYTEST) --numprocesses $(FAULT_TEST_PROCESSES) --maxprocesses 8 tests/faults
+
+test-unit: .venv/installed-dev
+	@$(MAKE) --jobs $(COMPILED) system-packages
+	$(PYTEST) --numprocesses $$(nproc) -m "not slow" $(addprefix tests/,$(UNIT_TEST_PACKAGES))
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

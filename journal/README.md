@@ -123,6 +123,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | File | Subject | Status |
 |---|---|---|
 | [source-layout.md](source-layout.md) | Packages by job, and the earlier names of modules and terms | Current |
+| [source-size.md](source-size.md) | The search for dead and repeated code, and why 47,000 lines were missed | Record |
 | [runtime-patches.md](runtime-patches.md) | Which patches of Python and Numba were removed, and why the others stay | Current |
 | [simulator.md](simulator.md) | Simulating whole nodes | Current |
 | [fault-tests.md](fault-tests.md) | Black-box fault tests | Current |

@@ -36,6 +36,7 @@ library can do. Times are from eight cores of a shared virtual machine, with Pyt
 uvloop [crashes](bugs/bug-open-client-crashes-at-exit.md) if an event arrives after Python's finalization. An exit handler cannot close the clients,
 because handlers that were registered earlier run later and may use them. But `atexit` releases its handlers after the last one has returned, and before
 the finalization. The finalizer of dualgap's handler then blocks each loop's thread on a lock. Closing the clients there would raise in the user's daemon threads, which print tracebacks.
+The first version refused all calls after that, and 9 of 60 programs with busy daemon threads printed an error. Now only the exiting thread is refused.
 
 ## One retry loop
 

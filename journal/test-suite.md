@@ -81,3 +81,11 @@ Each change had passed the tests of its own package. Together they failed 19 of 
 | The lasso on prices, and logistic L1 with overlapping sentinels, did not certify | `surplus_decrease = 0.67` took the lasso's `rho_scale` to 1e-8 before any repair, and it diverged. Of 9 seeds, 8 certified at 9c1aceed (97 to 233 rounds), and 4 with 0.67. With 0.2 all do (22 to 41), which jobs with large values now use. A higher `bias` or `movement_weight` gave 7 and 6 |
 
 Wrong guess: that small rounds had become slower. 150 rounds on 7 workers took 6.1 and 6.7 s before, and 6.0 and 6.9 s after.
+
+## A unit tier, and support modules
+
+Test modules imported each other in 106 places. A script moved each imported definition, with those that it uses, to a support module; the number of tests stayed 7,136.
+`tests/test_layout.py` allows one exception: the mutation tests, which rerun other modules' tests with a safeguard removed.
+
+The packages without a cluster have 3,200 tests that take about 1,800 s in total. Convergence on hard inputs is half of that, so those modules and six other tests are marked `slow`.
+Selecting by a marker alone was rejected, because each process needs 11 s to collect the whole suite.

@@ -37,3 +37,24 @@ client = dualgap.Client({shared_cluster.url!r})
     command = [sys.executable, "-c", program]
     result = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert (result.returncode, result.stdout, result.stderr) == (0, "True\n", "")
+
+
+def test_suspended_loop_refuses_its_caller_and_blocks_daemon_threads():
+    program = """
+import asyncio
+from dualgap.client.session.loop_thread import LoopThread
+
+def run_call():
+    try:
+        loop.run_coroutine(asyncio.sleep(0))
+    except DualgapError:
+        print(threading.current_thread().name)
+
+(loop := LoopThread(lambda: asyncio.sleep(0))).suspend()
+(thread := threading.Thread(target=run_call, daemon=True)).start()
+thread.join(0.5)
+run_call()
+loop.close()
+print(thread.is_alive())
+"""
+    assert run_program(program) == "MainThread\nTrue"

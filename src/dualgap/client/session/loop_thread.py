@@ -33,6 +33,7 @@ class LoopThread:
         self._lock = threading.Lock()
         self._futures: set[Future[Any]] = set()
         self._is_closed = False
+        self._suspending_thread_id: int | None = None
         self._creator_native_id = threading.get_native_id()
         self._thread = threading.Thread(target=self._run_loop, name="dualgap-client", daemon=True)
         self._thread.start()
@@ -72,7 +73,10 @@ class LoopThread:
         self._thread.join()
 
     def suspend(self) -> None:
-        """Block the thread for ever. Unlike close, this raises in no thread that awaits a call."""
+        """Block the loop for ever, and close it for the calling thread.
+
+        The calls of daemon threads block too, because an exception would print a traceback.
+        """
         is_suspended = threading.Event()
 
         def block_thread() -> None:
@@ -83,7 +87,7 @@ class LoopThread:
             if self._is_running():
                 self._loop.call_soon_threadsafe(block_thread)
                 is_suspended.wait(SUSPEND_TIMEOUT_SECONDS)
-                self._is_closed = True
+                self._suspending_thread_id = threading.get_ident()
 
     def _get_lock(self) -> threading.Lock:
         """A forked child may have inherited the lock from a thread that it does not have."""
@@ -91,7 +95,8 @@ class LoopThread:
 
     def _is_running(self) -> bool:
         """After a fork from C, is_alive still reports the threads of the parent."""
-        return not self._is_closed and self._process_id == os.getpid() and self._thread.is_alive()
+        is_closed = self._is_closed or self._suspending_thread_id == threading.get_ident()
+        return not is_closed and self._process_id == os.getpid() and self._thread.is_alive()
 
     def _run_loop(self) -> None:
         if threading.get_native_id() == self._creator_native_id:
