@@ -41,6 +41,6 @@ The first version refused all calls after that, and 9 of 60 programs with busy d
 ## One retry loop
 
 `retry_operation` takes a policy that maps an error and the attempt's duration to a delay. Requests, the root register, SQLite, conflicts and a node's join use it,
-with their former delays, so every seed of the simulator keeps its history. `tenacity` would need the injected clock and sleep, and the same policies, so it would save only the loop's eight lines.
+with their former delays, so 100 seeds of the simulator keep their trace hash. `tenacity` would need the injected clock and sleep, and the same policies, so it would save only the loop's eight lines.
 The reader of object stores keeps its own loop, because it is a synchronous generator that resumes in the middle. So does a worker's call of a shard,
 which a move of that shard interrupts.

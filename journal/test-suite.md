@@ -87,5 +87,5 @@ Wrong guess: that small rounds had become slower. 150 rounds on 7 workers took 6
 Test modules imported each other in 106 places. A script moved each imported definition, with those that it uses, to a support module; the number of tests stayed 7,136.
 `tests/test_layout.py` allows one exception: the mutation tests, which rerun other modules' tests with a safeguard removed.
 
-The packages without a cluster have 3,200 tests that take about 1,800 s in total. Convergence on hard inputs is half of that, so those modules and six other tests are marked `slow`.
+The packages without a cluster have 3,200 tests that take about 1,800 s in total. Convergence on hard inputs is nearly half of that, so those modules and six other tests are marked `slow`.
 Selecting by a marker alone was rejected, because each process needs 11 s to collect the whole suite.
