@@ -3,7 +3,7 @@
 import math
 import re
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import asdict, replace
 from xxhash import xxh32_intdigest
@@ -29,8 +29,10 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name
-from dualgap.solver.certificate.bounds import Bounds
 from dualgap.storage.digests import Digest
+
+if TYPE_CHECKING:  # It imports Numba, which would delay every command.
+    from dualgap.solver.certificate.bounds import Bounds
 
 RETAINED_RECENT_VERSIONS = 3
 RETAINED_CERTIFIED_VERSIONS = 5
@@ -270,7 +272,7 @@ def publish_head(root: Root, job_id: str, head: Digest) -> Root:
 
 
 def record_evaluation(
-    root: Root, job_id: str, head: Digest, bounds: Bounds | None, commit_seconds: float
+    root: Root, job_id: str, head: Digest, bounds: "Bounds | None", commit_seconds: float
 ) -> Root:
     """Add what is known only after the commit of head: its duration, and the version's gap."""
     job = get_job_at(root, job_id, head)
@@ -292,7 +294,7 @@ def record_evaluation(
 
 
 def certify_version(
-    root: Root, job_id: str, head: Digest, version: Version, bounds: Bounds
+    root: Root, job_id: str, head: Digest, version: Version, bounds: "Bounds"
 ) -> Root:
     """Make version that of the job's last round, and publish it unless it is a candidate."""
     job = get_job_at(root, job_id, head)
@@ -435,7 +437,7 @@ def delete_model(root: Root, model: str, is_temporary: bool = False) -> Root:
     return record_deletion(replace(root, models=models), ("model", model))
 
 
-def compute_gap(bounds: Bounds, previous: Version | None) -> float:
+def compute_gap(bounds: "Bounds", previous: Version | None) -> float:
     """Return primal minus the job's best dual bound, rounded up."""
     dual = max(bounds.dual, get_best_dual(previous))
     return max(0.0, math.nextafter(bounds.primal - dual, math.inf))
@@ -473,7 +475,7 @@ def _get_certified_version(root: Root, model: str, selector: str) -> Version:
     return version
 
 
-def _add_bounds(version: Version, bounds: Bounds, previous: Version | None) -> Version:
+def _add_bounds(version: Version, bounds: "Bounds", previous: Version | None) -> Version:
     gap = compute_gap(bounds, previous)
     version = replace(version, gap=gap, primal=bounds.primal, certified=gap <= version.target_gap)
     if previous is not None and get_best_dual(previous) > bounds.dual:
