@@ -9,6 +9,7 @@ That run's logs end before the audit, so the causes are from the code, a test in
 | A [certificate from one pass](one-pass-certificate.md) has two manifests, which were audited one after the other. That is the factor of 1.8 | They form a pipeline: a worker reads the second one's duals and model while it scans the first, and checks the first one's shards while it scans the second |
 | Each worker read the whole model, 1 GB, also for the manifest whose primal bound is unused | That manifest has no margins, and is the first. Its shards are checked as before |
 | Eight shards of 0.7 GB waited on each worker, each with a transfer from every split | Four shards with four transfers each, which start at different splits. A worker takes the next shard when it has ended one |
+| One thread decoded all links of a split's duals | All threads decode the chunks of each link. Not measured alone |
 | The replacement of a dead worker had the sums of two splits at once | A worker scans one split at a time |
 | If a warm start had a new dense feature, the client and the leader decoded all parts of the starting weights for it | They read that feature's part |
 | Every audit freed the records and the ranked copies of the workers' jobs | Only if an upper bound of its memory does not fit beside them. At the target size it does not |

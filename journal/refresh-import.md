@@ -20,6 +20,21 @@ A refresh imports 9.1e7 rows in 8 Parquet files of 1.4 GB, into a window of 1,34
 instead of 65, so it would lengthen the phase, and was not built. A worker at a fifth of its speed takes five times as long, and no other can help. A deployment that needs less must let
 several workers read the files.
 
+## What remains, on 16 workers
+
+The logs of [run 3](target-size.md) and a local cluster with the window's 1,344 partitions show no further large gain:
+
+| Part of a refresh | Seconds | Finding |
+|---|---|---|
+| Starting two commands | 0.45 each | A new import of the client loaded Numba, for 0.25 s more each. It no longer does |
+| Hashing, and a new dictionary | 0.5 and 0.5 | Only the first of the two refreshes needed a dictionary |
+| Parsing and storing | 5.0 | The link needs 3.7 s and is idle for the first 1.1, but the cores need over 4 s too. An importer with the injected slowdown would take five times as long, and with 3 of 64 slow, a third of the refreshes have one. Only a second copy of each file helps |
+| Submission | 0.3 to 0.4 | 0.45 locally, with 1,344 partitions |
+| The servers' step after the statistics | 3.1, for 9 shards each | The target has 4 each. The profile of both steps is flat: encoding 31%, the step's and the solution's kernels 26%, merging the updates 10%, the summary 10%. Fusing NumPy's passes would gain an estimated 8%, and was not built |
+| A version read's 99th percentile | 0.07 to 0.11 | Wrong guess: the leader's event loop. The followers' calls to the witnesses are as slow, in the same seconds, while backup tasks load rows. Witnesses on servers without shards or blobs were not tried |
+
+The cold import's median worker, at 77 s, is at the limit of the servers' links: three replicas of 65 bytes per row through 48 links of 110 MB/s take 78 s. Writing the third replica after the import would shorten it, but would lower durability, and was not built.
+
 ## Files that every worker can read
 
 Parts were already divided among workers, but one worker read each whole file for its sequential digest: 6.1 s at 230 MB/s, against 0.8 s for all links (computed).

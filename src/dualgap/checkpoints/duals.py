@@ -17,11 +17,11 @@ from numpy.typing import NDArray
 
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.codecs import decode_integers, encode_ranges
-from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 from dualgap.solver.local.compact_duals import AnyDuals, DualRange, concatenate_duals
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.storage.blob_client import BlobClient, BlobRange
-from dualgap.storage.digests import Digest, compute_digest
+from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.training.manifest import Block, DualGroup
 
 Duals = NDArray[np.int64]
@@ -112,6 +112,7 @@ async def read_duals(
     blocks: Mapping[int, Block] | Sequence[Block],
     timeout: float,
     initial: Mapping[int, DualRange] = MappingProxyType({}),
+    threads: Threads = ONE_THREAD,
 ) -> dict[int, Duals]:
     """Return the duals of each block of groups by block id. blocks is indexed by block id.
 
@@ -124,17 +125,29 @@ async def read_duals(
             block_ids.setdefault(blocks[block_id].key, []).append(block_id)
         links += [(block_ids, location) for location in group.chain]
     indices = await blobs.get_ranges([location for _, location in links], timeout)
-    selected: list[tuple[DualChunk, dict[int, list[int]]]] = []
+    selected: list[list[tuple[DualChunk, dict[int, list[int]]]]] = []
     ranges = []
     for (block_ids, location), index in zip(links, indices, strict=True):
-        for chunk in msgspec.msgpack.decode(index, type=DualIndex).chunks:
-            if not block_ids.keys().isdisjoint(chunk.block_keys):
-                selected.append((chunk, block_ids))
-                ranges.append(BlobRange(location.blob, chunk.offset, chunk.length, chunk.digest))
-    payloads = await blobs.get_ranges(ranges, timeout)
+        chunks = msgspec.msgpack.decode(index, type=DualIndex).chunks
+        chunks = tuple(item for item in chunks if not block_ids.keys().isdisjoint(item.block_keys))
+        selected.append([(chunk, block_ids) for chunk in chunks])
+        ranges += [
+            BlobRange(location.blob, item.offset, item.length, item.digest) for item in chunks
+        ]
+    payloads = iter(await blobs.get_ranges(ranges, timeout))
+    duals: dict[int, Duals] = {}
+
+    def add_chunk(item: tuple[tuple[DualChunk, dict[int, list[int]]], Buffer]) -> None:
+        (chunk, block_ids), payload = item
+        values, bounds = decode_integers(payload), accumulate(chunk.row_counts, initial=0)
+        for key, (start, stop) in zip(chunk.block_keys, pairwise(bounds), strict=True):
+            for block_id in block_ids.get(key, ()):
+                if chunk.is_snapshot:
+                    duals[block_id][:] = values[start:stop]
+                else:
+                    duals[block_id] += values[start:stop]
 
     def sum_chunks() -> dict[int, Duals]:
-        duals: dict[int, Duals] = {}
         for group in groups:
             for block_id in group.block_ids:
                 count = blocks[block_id].reference.row_count
@@ -145,14 +158,8 @@ async def read_duals(
                     duals[block_id] = np.zeros(count, np.int64)
                 else:
                     duals[block_id] = np.broadcast_to(UNSET_DUAL, count)
-        for (chunk, block_ids), payload in zip(selected, payloads, strict=True):
-            values, bounds = decode_integers(payload), accumulate(chunk.row_counts, initial=0)
-            for key, (start, stop) in zip(chunk.block_keys, pairwise(bounds), strict=True):
-                for block_id in block_ids.get(key, ()):
-                    if chunk.is_snapshot:
-                        duals[block_id][:] = values[start:stop]
-                    else:
-                        duals[block_id] += values[start:stop]
+        for chunks in selected:  # Those of one link have different blocks.
+            threads.map_items(add_chunk, zip(chunks, payloads, strict=False))
         return duals
 
     return await run_blocking(sum_chunks)

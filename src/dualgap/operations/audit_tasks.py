@@ -167,7 +167,7 @@ class AuditTasks:
             # A chunk of duals may span any blocks of its group, so each group's are read at once.
             while batch[-1].block_id not in duals:
                 arguments = self._blobs, [next(unread_groups)], blocks, READ_TIMEOUT
-                read = partial(read_duals, *arguments)
+                read = partial(read_duals, *arguments, threads=threads)
                 duals.update(await retry_unavailable(read, RETRY_TIMEOUT))
             return [duals.pop(block.block_id) for block in batch]
 
