@@ -13,15 +13,8 @@ import pytest
 from dualgap.errors import InvalidInputError
 from dualgap.files.locations import format_location, parse_location
 from tests.files.object_stores import bucket as bucket
+from tests.files.object_stores import run_on_cluster as run_on_cluster
 from tests.ingest.support import format_rows
-
-
-@pytest.fixture(scope="module")
-def run_on_cluster(bucket):
-    options = "--directory cluster --workers 2 --metadata sqlite --import-directory s3://logs/ads"
-    urls = json.loads(bucket.run_command(f"cluster start {options} --json"))["urls"]
-    yield lambda line, status=0: bucket.run_command(f"{line} --cluster {urls[0]} --json", status)
-    bucket.run_command("cluster stop --directory cluster")
 
 
 @pytest.mark.parametrize("name", ["table", "npz", "libsvm", "parquet"])

@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import json
 import multiprocessing
 import os
 import re
@@ -84,13 +85,23 @@ def write_input(directory):
 
 @pytest.fixture(scope="module")
 def bucket(tmp_path_factory):
-    """The prefix s3://logs/ads holds a copy of the local directory ads."""
+    """The prefix s3://logs/ads holds a copy of the local directory ads.
+
+    requests has the method and the path of each request.
+    """
     directory = tmp_path_factory.mktemp("bucket")
     (directory / "ads").mkdir()
     write_input(directory / "ads")
     server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
     server.start()
     bucket = Bucket("{}:{}".format(*server.get_host_and_port()), directory)
+    bucket.requests, serve_request = [], server._server.app
+
+    def record_request(request, start_response):
+        bucket.requests.append((request["REQUEST_METHOD"], request["PATH_INFO"]))
+        return serve_request(request, start_response)
+
+    server._server.app = record_request
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(os, "environ", bucket.environment)
         client = boto3.Session(CREDENTIAL, CREDENTIAL, region_name=REGION).client(
@@ -103,6 +114,14 @@ def bucket(tmp_path_factory):
             client.put_object(Bucket="logs", Key=key, Body=path.read_bytes())
     yield bucket
     server.stop()
+
+
+@pytest.fixture(scope="module")
+def run_on_cluster(bucket):
+    options = "--directory cluster --workers 2 --metadata sqlite --import-directory s3://logs/ads"
+    urls = json.loads(bucket.run_command(f"cluster start {options} --json"))["urls"]
+    yield lambda line, status=0: bucket.run_command(f"{line} --cluster {urls[0]} --json", status)
+    bucket.run_command("cluster stop --directory cluster")
 
 
 def create_file_system(scheme, address, protocol, retry_seconds=0.1):

@@ -47,9 +47,7 @@ def write_lines(path, row_count):
     return write_content(path, b"".join(LINES[:row_count]))
 
 
-def read_stored_rows(client, partition):
-    """Download the blocks of partition, and return its rows as a tuple of LIBSVM lines."""
-
+def download_rows(client, partition):
     async def read_blocks():
         await client._connection.get_status()
         blobs = client._connection.blobs
@@ -57,6 +55,12 @@ def read_stored_rows(client, partition):
         return await BlockReader(blobs).read_blocks(
             [item.location for item in block_list.blocks], READ_TIMEOUT
         )
+
+    return decode_stored_blocks(client._run_coroutine(read_blocks()))
+
+
+def read_stored_rows(client, partition):
+    """Download the blocks of partition, and return its rows as a tuple of LIBSVM lines."""
 
     def format_row(index):
         binary, valued = (
@@ -70,7 +74,7 @@ def read_stored_rows(client, partition):
 
     if not partition.summary.row_count:
         return ()
-    rows = decode_stored_blocks(client._run_coroutine(read_blocks()))
+    rows = download_rows(client, partition)
     return tuple(map(format_row, range(rows.row_count)))
 
 

@@ -7,6 +7,7 @@ from dualgap.cli.client_options import add_actions, create_client
 from dualgap.cli.output import print_json, print_record, print_records
 from dualgap.cli.progress import print_message
 from dualgap.client.client import Client
+from dualgap.protocol.import_decision import ImportResult
 from dualgap.protocol.intervals import count_interval_rows, find_newest_interval
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.schema.durations import format_interval
@@ -49,8 +50,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if arguments.action == "list":
             datasets = [
-                describe_dataset(name, dataset.partitions, dataset.min_interval)
-                for name, dataset in client.list_datasets().items()
+                describe_dataset(name, dataset) for name, dataset in client.list_datasets().items()
             ]
             for name in (item["name"] for item in datasets if not item["partition_count"]):
                 print_message(f"dataset {name!r} is lost: delete it, and import its files again")
@@ -71,10 +71,9 @@ def run_command(arguments: argparse.Namespace) -> None:
             _delete_dataset(client, arguments)
 
 
-def describe_dataset(
-    name: str, partitions: Sequence[Partition], min_interval: int | None
-) -> dict[str, object]:
+def describe_dataset(name: str, state: Dataset | ImportResult) -> dict[str, object]:
     """row_count omits the expired rows that are still stored, and nonzero_count includes them."""
+    partitions = state.partitions
     row_count = sum(partition.summary.row_count for partition in partitions)
     fields: dict[str, object] = {
         "name": name,
@@ -83,7 +82,9 @@ def describe_dataset(
         "nonzero_count": sum(partition.summary.nonzero_count for partition in partitions),
         "feature_count": max((partition.feature_count for partition in partitions), default=0),
     }
-    counts = count_interval_rows(partitions, min_interval)
+    if snapshot := state.snapshot:
+        fields |= {"table": snapshot.location, "snapshot": snapshot.snapshot_id}
+    counts = count_interval_rows(partitions, state.min_interval)
     if (newest := find_newest_interval(counts)) is None:
         return fields
     return fields | {
@@ -137,7 +138,7 @@ def _describe_intervals(partition: Partition) -> dict[str, str | None]:
 
 
 def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
-    fields = describe_dataset(name, dataset.partitions, dataset.min_interval)
+    fields = describe_dataset(name, dataset)
     partitions = describe_partitions(dataset.partitions)
     if is_json:
         print_json(fields | {"specification": dataset.specification, "partitions": partitions})

@@ -17,10 +17,19 @@ from dualgap.cluster.fork_server import fork_server
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add(
-        "files", nargs="+", metavar="FILE", help="a partition or a directory of them; a path or URI"
+        "files",
+        nargs="+",
+        metavar="FILE",
+        help="a partition, a directory of them, or one Delta Lake or Iceberg table; a path or URI",
     )
     add("--dataset", required=True, metavar="NAME", help="created if it does not exist")
     add("--replace", action="store_true", help="delete the dataset's other partitions too")
+    add(
+        "--snapshot",
+        type=int,
+        metavar="N",
+        help="a Delta Lake table's version, or an Iceberg table's snapshot id (default: current)",
+    )
     add(
         "--missing",
         choices=("keep", "delete"),
@@ -77,9 +86,10 @@ def run_command(arguments: argparse.Namespace) -> None:
             append=arguments.append,
             window=arguments.window,
             dry_run=arguments.dry_run,
+            snapshot=arguments.snapshot,
         )
         import_seconds = time.monotonic() - start_time
-    fields = describe_dataset(arguments.dataset, result.partitions, result.min_interval)
+    fields = describe_dataset(arguments.dataset, result)
     if result.missing:
         names = ", ".join(partition.name for partition in result.missing)
         print_message(f"kept {len(result.missing)} partitions whose files are missing: {names}")

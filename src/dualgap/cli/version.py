@@ -54,4 +54,6 @@ def run_command(arguments: argparse.Namespace) -> None:
 
 def print_version(version: Version, is_json: bool, **extra_fields: object) -> None:
     fields = asdict(version) if is_json else {name: getattr(version, name) for name in COLUMNS}
+    if version.snapshots and not is_json:
+        fields["snapshots"] = ", ".join(map(str, version.snapshots))
     print_record(fields | extra_fields, is_json)

@@ -24,6 +24,7 @@ from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.selections import warn_of_absent_columns
 from dualgap.client.datasets.sources import Listing
 from dualgap.client.datasets.submissions import submit_with_sources
+from dualgap.client.datasets.table_mirrors import get_snapshot
 from dualgap.client.datasets.worker_sources import WorkerFiles
 from dualgap.client.jobs import add_condition_columns, create_job_options, get_certified_version
 from dualgap.client.session.connection import Connection
@@ -60,6 +61,10 @@ DEFAULT_SERVING_ADDRESS = "127.0.0.1:7410"
 JOB_POLL_SECONDS = 1.0
 # A job resumes after a restart of the whole cluster, so waiting for it outlasts one.
 DEFAULT_JOB_RETRY_TIMEOUT = 300.0
+
+
+def _parse_window(window: str | None) -> int | None:
+    return None if window is None else parse_duration("--window", window)
 
 
 class Client:
@@ -119,6 +124,7 @@ class Client:
         append: bool = False,
         window: str | None = None,
         dry_run: bool = False,
+        snapshot: int | None = None,
     ) -> ImportResult:
         """Run `dualgap import`: add the files whose rows dataset lacks, all in one commit.
 
@@ -126,35 +132,84 @@ class Client:
         on_workers, files are paths in the workers' import directories. A refusal by the rules for
         replace, missing, overwrite and append raises ConflictError, and changes nothing.
         window, such as "168h", lets the older rows of a dataset with a time_column expire.
+        files may be one Delta Lake or Iceberg table, whose version or snapshot id is snapshot.
         """
         if missing and not (on_workers and replace):
             raise InvalidInputError("--missing requires --on-workers and --replace")
         connection, paths = self._connection, list_locations(files)
-        window_seconds = None if window is None else parse_duration("--window", window)
         options = ImportOptions(
             negative_sampling_rate,
             expected_partitions,
             read_options.max_invalid_rows,
-            ImportRules(replace, missing, overwrite, append, window_seconds),
+            ImportRules(replace, missing, overwrite, append, _parse_window(window)),
             dry_run,
         )
-        local_files, worker_files = LocalFiles(read_options), WorkerFiles(connection, paths)
+        local_files = LocalFiles(read_options, snapshot)
+        worker_files = WorkerFiles(connection, paths, snapshot)
 
         async def list_sources(
-            specification: FeatureSpecification | None, expired_keys: frozenset[int]
+            specification: FeatureSpecification | None,
+            expired_keys: frozenset[int],
+            stored: Sequence[Partition],
         ) -> Listing:
             specification = specification or read_options.dataset_specification
             file_options = structs.replace(read_options, dataset_specification=specification)
             if on_workers:
-                return await worker_files.list_sources(file_options, expired_keys)
-            await local_files.describe_files(paths, file_options, expired_keys)
-            sources = local_files.create_sources(connection.blobs)
-            return Listing(sources, expired_keys=local_files.omitted_keys)
+                return await worker_files.list_sources(file_options, expired_keys, stored)
+            await local_files.describe_files(paths, file_options, expired_keys, stored)
+            return local_files.create_listing(connection.blobs)
 
         try:
             return self._run_coroutine(import_sources(connection, dataset, list_sources, options))
         finally:
             self._run_coroutine(local_files.close())
+
+    def import_table(
+        self,
+        dataset: str,
+        table: Any,
+        read_options: ReadOptions = DEFAULT_READ_OPTIONS,
+        *,
+        name: str = "table",
+        negative_sampling_rate: float = 1.0,
+        replace: bool = False,
+        append: bool = False,
+        window: str | None = None,
+        dry_run: bool = False,
+        snapshot: int | None = None,
+    ) -> ImportResult:
+        """Add a DataFrame of pandas or Polars, a dict of columns, or an Arrow table or stream.
+
+        It becomes the partition called name, as its Parquet file would with import_files, and
+        passes through such a file in the temporary directory. table may also be the path of a
+        Delta Lake or Iceberg table, to which snapshot applies.
+        """
+        if isinstance(table, str | PathLike):
+            return self.import_files(
+                dataset,
+                table,
+                read_options,
+                negative_sampling_rate=negative_sampling_rate,
+                replace=replace,
+                append=append,
+                window=window,
+                dry_run=dry_run,
+                snapshot=snapshot,
+            )
+        with delay_forks():
+            from dualgap.client.datasets.frames import import_frame, save_frame
+
+        get_snapshot(None, snapshot)
+        options = ImportOptions(
+            negative_sampling_rate,
+            max_invalid_rows=read_options.max_invalid_rows,
+            rules=ImportRules(replace, append=append, window=_parse_window(window)),
+            dry_run=dry_run,
+        )
+        with save_frame(table, name) as path:
+            return self._run_coroutine(
+                import_frame(self._connection, dataset, path, name, read_options, options)
+            )
 
     def import_matrix(
         self,
@@ -182,7 +237,7 @@ class Client:
 
         sources = open_rows(self._connection.blobs, partitions, feature_count)
         return self._run_coroutine(
-            import_sources(self._connection, dataset, sources, ImportOptions())
+            import_sources(self._connection, dataset, Listing(sources), ImportOptions())
         )
 
     def list_datasets(self) -> dict[str, Dataset]:
@@ -262,7 +317,7 @@ class Client:
                 submit_with_sources(
                     self._connection,
                     options,
-                    local_files.create_sources(self._connection.blobs),
+                    local_files.create_listing(self._connection.blobs),
                     negative_sampling_rate,
                     read_options.max_invalid_rows,
                     attach,

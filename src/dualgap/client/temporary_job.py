@@ -50,9 +50,9 @@ def start_temporary_job(
 
     async def submit_job(connection: Connection) -> None:
         try:
-            sources = files.create_sources(connection.blobs)
+            listing = files.create_listing(connection.blobs)
             await submit_with_sources(
-                connection, options, sources, sampling_rate, read_options.max_invalid_rows
+                connection, options, listing, sampling_rate, read_options.max_invalid_rows
             )
         finally:
             await connection.network.close()

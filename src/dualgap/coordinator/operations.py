@@ -157,6 +157,8 @@ class Operations:
             raise NotFoundError(f"partitions of {owner} were deleted during the import")
         ordered = tuple(partitions[identity] for identity in identities)
         updated = replace(dataset.extend_specification(specification), partitions=ordered)
+        if request.identities is not None:
+            updated = replace(updated, snapshot=request.snapshot)
         if request.expiry:
             min_interval, expired_files = request.expiry
             updated = replace(updated, min_interval=min_interval, expired_files=expired_files)
@@ -176,6 +178,7 @@ class Operations:
             dataset = await self._reader.read_dataset(root, name)
         deleted = set(request.identities or ())
         partitions = tuple(part for part in dataset.partitions if part.identity not in deleted)
+        dataset.require_complete_snapshot(name, partitions)
         identities = {partition.identity for partition in partitions}
         recent_selectors = set(list(dataset.used_selectors)[-RETAINED_SELECTOR_COUNT:])
         selectors = {
@@ -271,6 +274,7 @@ class Operations:
                 candidates=candidates,
                 datasets=held_datasets,
                 partition_digests=partition_digests,
+                snapshots=tuple(item.snapshot for item in datasets.values() if item.snapshot),
             )
             self._term.submission_times[options.job_id] = start_time
             await self._commit_request(

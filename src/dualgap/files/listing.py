@@ -50,10 +50,11 @@ _OUTAGE_PATTERN = re.compile(
 
 
 class FileState(NamedTuple):
-    """inode is 0 for an object."""
+    """inode is 0 for an object, and modification_time for a local file."""
 
     inode: int
     byte_count: int
+    modification_time: int = 0
 
     def is_successor_of(self, earlier: "FileState") -> bool:
         """Whether this can be the same file, to which rows may have been appended."""
@@ -126,8 +127,10 @@ def require_unmoved(path: Location, listed_state: FileState) -> None:
 
 
 def _read_state(path: Location) -> FileState:
+    if isinstance(path, RemotePath):
+        return FileState(0, *path.stat())
     status = path.stat()
-    return FileState(getattr(status, "st_ino", 0), status.st_size)
+    return FileState(status.st_ino, status.st_size)
 
 
 def _create_move_error(path: Location) -> InvalidInputError:
@@ -187,15 +190,22 @@ def _count_links(path: Location) -> int:
     return sum(map(Path.is_symlink, (path, *path.parents))) if isinstance(path, Path) else 0
 
 
+def has_table_log(directory: Location, name: str) -> bool:
+    log = directory / name
+    return log.is_dir() and (
+        name != "metadata" or any(".metadata.json" in file.name for file in log.iterdir())
+    )
+
+
 def _require_plain_directory(directory: Location) -> None:
     for name, table_format in TABLE_LOGS.items():
-        log = directory / name
-        if log.is_dir() and (
-            name != "metadata" or any(".metadata.json" in file.name for file in log.iterdir())
-        ):
+        if has_table_log(directory, name):
+            remedy = f"its log {name!r} is not read, so export the table as Parquet"
+            if name in ("_delta_log", "metadata"):
+                remedy = "only `import` and `train` read it, as their only FILE"
             raise InvalidInputError(
                 f"{directory} is a table of {table_format}, whose files may hold deleted or "
-                f"uncommitted rows; its log {name!r} is not read, so export the table as Parquet"
+                f"uncommitted rows; {remedy}"
             )
 
 

@@ -174,6 +174,10 @@ class RemotePath:
         except OSError as error:
             raise InvalidInputError(f"{self}: cannot write: {error}") from error
 
+    def get_region(self) -> str:
+        """Return the one that pyarrow has determined for a bucket of S3."""
+        return str(self._locate()[0].region)
+
     def _is_transcoded(self, native_file: Any) -> bool:
         is_gcs = self._locate()[0].type_name == "gcs"
         return bool(is_gcs and native_file.metadata().get("Content-Encoding") == b"gzip")

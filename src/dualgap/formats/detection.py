@@ -71,6 +71,8 @@ def load_source_factory(file_format: FileFormat | None) -> Callable[[ReadRequest
 
 def detect_format(request: ReadRequest) -> FileFormat | None:
     """Return None for a file without content, as Spark writes for a task without rows."""
+    if request.lake_file:
+        return "parquet"
     with request.path.open("rb", SAMPLE_BYTE_COUNT) as stream:
         head = stream.read(SAMPLE_BYTE_COUNT)
     if head[:4] in SIGNATURES:

@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 
 from dualgap.errors import InvalidInputError
 from dualgap.files.locations import RemotePath
+from dualgap.formats.lake_file import LakeParquetFile
 from dualgap.formats.parquet_file import RetryingParquetFile
 from dualgap.formats.source import (
     TEXT_TABLE_OPTIONS,
@@ -65,8 +66,11 @@ def open_file(
     path = request.path
     is_remote = isinstance(path, RemotePath)
     stream = path.open_seekable() if isinstance(path, RemotePath) else pa.OSFile(os.fsencode(path))
+    create_file: Any = RetryingParquetFile
+    if request.lake_file:
+        create_file = functools.partial(LakeParquetFile, lake_file=request.lake_file)
     with stream:
-        yield RetryingParquetFile(
+        yield create_file(
             stream,
             metadata=metadata,
             buffer_size=buffer_size,
@@ -95,6 +99,11 @@ class ParquetSource(Source):
         groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))
         return int(self._metadata.num_rows or sum(group.num_rows for group in groups))
 
+    def describe_column_mapping(self) -> str:
+        with open_file(self.request, self._metadata) as file:
+            mapping: str = file.describe_mapping()
+        return mapping
+
     def list_part_bounds(self) -> Sequence[int]:
         """A part is the fewest consecutive row groups that have enough rows."""
         min_row_count = max(MIN_PART_ROW_COUNT, self.estimate_row_count() / MAX_PART_COUNT)
@@ -116,7 +125,7 @@ class ParquetSource(Source):
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
         _require_row_count(sum(group.num_rows for group in groups), self.estimate_row_count())
         part = self.part or range(len(groups))
-        if part.start == 0:
+        if part.start == 0 and not self.request.lake_file:  # A log has its size.
             self._refuse_concatenation(groups)
         for indices, value_count in _merge_row_groups(groups, part):
             if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
@@ -132,7 +141,7 @@ class ParquetSource(Source):
                 for batch in file.iter_batches(batch_size, indices, names):
                     row_count += batch.num_rows
                     yield self._create_chunk(functools.partial(pa.table, batch))
-            _require_row_count(row_count, group.num_rows)
+                _require_row_count(row_count, file.count_rows(indices))
 
     def _refuse_concatenation(self, groups: list[Any]) -> None:
         """pyarrow applies the last file's footer to the first file's bytes.
@@ -175,8 +184,7 @@ class ParquetSource(Source):
     def _read_groups(self, indices: list[int], names: list[str]) -> Any:
         with open_file(self.request, self._metadata, 0, self._encoded_names) as file:
             table = file.read_row_groups(indices, names, use_threads=False)
-        groups = map(self._metadata.row_group, indices)
-        _require_row_count(table.num_rows, sum(group.num_rows for group in groups))
+            _require_row_count(table.num_rows, file.count_rows(indices))
         return table
 
     def _create_chunk(self, read_table: Callable[[], Any]) -> Chunk:
@@ -252,6 +260,7 @@ class TableParquetSource(TableSource, ParquetSource):
             # This raises for corrupt metadata, for which column() would abort the process.
             if not next(file.iter_batches(1, [0], names, False), None):
                 return []
+            names = file.get_stored_names(names)
         indices = [
             i for i in range(metadata.num_columns) if metadata.schema.column(i).path in names
         ]

@@ -14,6 +14,8 @@ from dualgap.files.locations import AnyLocation, Location, RemotePath, parse_loc
 from dualgap.formats.detection import detect_format, load_source_factory
 from dualgap.formats.invalid_rows import convert_chunk
 from dualgap.formats.source import Batch, ReadRequest, Source
+from dualgap.lake.snapshots import LakeFile
+from dualgap.lake.tables import find_table_format
 from dualgap.rows.sparse_rows import Rows
 from dualgap.runtime.parallel import run_in_order
 from dualgap.schema.specification import (
@@ -46,11 +48,15 @@ class SourceProperties(NamedTuple):
     vector_sizes: dict[str, int]
     absent_columns: tuple[str, ...]
     part_bounds: tuple[int, ...]
+    column_mapping: str
 
 
-def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties:
-    source = open_source(path, options)
+def describe_source(
+    path: AnyLocation, options: ReadOptions, lake_file: LakeFile | None = None
+) -> SourceProperties:
+    source = open_source(path, options, lake_file=lake_file)
     with translate_errors(source.request.path):
+        column_mapping = source.describe_column_mapping() if lake_file else ""
         row_count = source.estimate_row_count()
         part_bounds = tuple(source.list_part_bounds())
         label_ranges, vector_sizes = source.find_label_ranges(), source.find_vector_sizes()
@@ -65,6 +71,7 @@ def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties
         vector_sizes,
         source.absent_columns,
         part_bounds,
+        column_mapping,
     )
 
 
@@ -76,7 +83,9 @@ def import_reader(location: AnyLocation) -> None:
     with contextlib.suppress(InvalidInputError):
         path = parse_location(location)
         with translate_errors(path):
-            if isinstance(path, Path) and (file := next(walk_files(path, lambda _: None), None)):
+            if isinstance(path, Path) and find_table_format(path):
+                load_source_factory("parquet")
+            elif isinstance(path, Path) and (file := next(walk_files(path, lambda _: None), None)):
                 request = ReadRequest(file, ReadOptions(), None, False, None)
                 load_source_factory(detect_format(request))
 
@@ -94,6 +103,7 @@ def open_source(
     class_labels: tuple[float, float] | None = None,
     group_column: str | None = None,
     condition_columns: tuple[str, ...] = (),
+    lake_file: LakeFile | None = None,
 ) -> Source:
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     path = parse_location(location)
@@ -105,6 +115,7 @@ def open_source(
         class_labels,
         group_column,
         condition_columns,
+        lake_file,
     )
     # An import compares revisions itself, because it opens several sources for one object.
     revision = "" if model_specification is None else read_revision(path)

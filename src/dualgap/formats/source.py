@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError, InvalidRowError
-from dualgap.files.locations import Location
+from dualgap.files.locations import Location, find_partition_values
+from dualgap.lake.snapshots import LakeFile
 from dualgap.rows.normalization import find_out_of_range, find_row, normalize_rows
 from dualgap.rows.sparse_rows import Rows
 from dualgap.schema.limits import MAX_FEATURE_COUNT
@@ -46,6 +47,7 @@ class ReadRequest:
     Without needs_labels, labels may be absent and row weights are not read, so no row is dropped.
     With class_labels, a row of another class is an error. group_column is returned as text.
     With model_specification, condition_columns are returned as the rows' attributes.
+    With lake_file, path is a data file of a Delta Lake or Iceberg table.
     """
 
     path: Location
@@ -55,6 +57,14 @@ class ReadRequest:
     class_labels: tuple[float, float] | None
     group_column: str | None = None
     condition_columns: tuple[str, ...] = ()
+    lake_file: LakeFile | None = None
+
+    def find_partition_values(self) -> dict[str, str]:
+        """Return those of the Hive directories, or those that a table's log has instead."""
+        if not self.lake_file:
+            return find_partition_values(self.path)
+        values = self.lake_file.data_file.decode_partition_values()
+        return {name: "" if value is None else str(value) for name, value in values.items()}
 
     @property
     def known_specification(self) -> FeatureSpecification:
@@ -168,6 +178,10 @@ class Source(ABC):
         The parts depend only on the content, so that any number of workers gives the same blocks.
         """
         return ()
+
+    def describe_column_mapping(self) -> str:
+        """Return which stored column has each column of the request's lake_file."""
+        raise NotImplementedError
 
     def count_earlier_positions(self) -> int:
         """Return how far part is after first_position. It may read the file up to there."""

@@ -2,15 +2,17 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import xxhash
 
+from dualgap.files.locations import RemotePath, parse_location
+from dualgap.lake.snapshots import LakeFile, TableListing
 from dualgap.protocol.duplicates import require_same_sampling_rate
 from dualgap.protocol.records import Partition
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
-from dualgap.schema.specification import FeatureSpecification
+from dualgap.schema.specification import FeatureSpecification, ReadOptions
 from dualgap.storage.digests import Digest, compute_digest
 
 # Every partition is cut into the same number of blocks, so that small ones reach all workers too.
@@ -33,9 +35,35 @@ class SourceFile(msgspec.Struct, frozen=True):
     name: str
     byte_count: int
     fingerprint: Digest
+    lake_file: LakeFile | None = None
 
     def compute_key(self) -> int:
         return compute_file_key(f"{self.fingerprint}/{self.name}")
+
+    def compute_read_key(self, options: ReadOptions) -> int:
+        """Return FilePath.read_key. The fingerprints for which it is stored cover the path."""
+        stated = msgspec.structs.replace(options, dataset_specification=None)
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode([self.fingerprint, stated]))
+
+
+def identify_object(
+    path: RemotePath, name: str, byte_count: int, modification_time: int
+) -> SourceFile:
+    """Its URI identifies it, and a read would be a request."""
+    fingerprint = compute_digest(f"{path} {byte_count} {modification_time}".encode())
+    return SourceFile(name, byte_count, fingerprint)
+
+
+def identify_data_files(table: TableListing) -> list[SourceFile]:
+    return [
+        SourceFile(
+            file.name,
+            file.byte_count,
+            compute_digest(f"{file.key} {table.schema.key}".encode()),
+            LakeFile(file, table.schema),
+        )
+        for file in table.files
+    ]
 
 
 def compute_file_key(text: str) -> int:
@@ -65,6 +93,8 @@ class SourceDescription(msgspec.Struct, frozen=True):
     revision is the ETag or version that an object had before it was hashed.
     part_bounds are the result of Source.list_part_bounds.
     With an unhashed_chunk_count, content_digest is incomplete until add_chunk_digests.
+    read_key is that of FilePath. is_recalled means that only it and content_digest are known, from
+    a stored partition, and that the file must be described before it can be parsed.
     """
 
     name: str
@@ -77,6 +107,8 @@ class SourceDescription(msgspec.Struct, frozen=True):
     absent_columns: tuple[str, ...] = ()
     part_bounds: tuple[int, ...] = ()
     unhashed_chunk_count: int = 0
+    read_key: int = 0
+    is_recalled: bool = False
 
     def add_chunk_digests(self, digests: bytes) -> "SourceDescription":
         digest = compute_digest(self.content_digest.encode() + digests)
@@ -137,6 +169,27 @@ def compute_identities(
         identities.append(f"{content}-{occurrences[content]}-{compute_digest(options)[:16]}")
         occurrences[content] += 1
     return identities
+
+
+def recall_descriptions(
+    files: Iterable[SourceFile], options: ReadOptions, stored: Sequence[Partition]
+) -> dict[SourceFile, SourceDescription]:
+    """Describe the files that are unchanged since their import, without reading them."""
+    paths = {path.read_key: (part, path) for part in stored for path in part.paths if path.read_key}
+    descriptions = {}
+    for file in files if paths else ():
+        if (key := file.compute_read_key(options)) in paths and options.dataset_specification:
+            part, path = paths[key]
+            descriptions[file] = SourceDescription(
+                str(parse_location(file.name)),
+                path.content_digest,
+                options.dataset_specification,
+                part.summary.row_count,
+                part.feature_count,
+                read_key=key,
+                is_recalled=True,
+            )
+    return descriptions
 
 
 def find_known_partitions(

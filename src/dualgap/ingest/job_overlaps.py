@@ -18,6 +18,13 @@ async def describe_overlap(blobs: BlobClient, datasets: Mapping[str, Dataset]) -
 
     Partitions of one dataset are compared too, because earlier releases imported them unchecked.
     """
+    mirrors = [(name, item.snapshot) for name, item in datasets.items() if item.snapshot]
+    for (name, snapshot), (other_name, other) in combinations(mirrors, 2):
+        if snapshot.table_id == other.table_id:
+            return (
+                f"dataset {name!r} has {snapshot}, and {other_name!r} has {other}, so the rows of "
+                "one table would count twice; omit one of them"
+            )
     partitions = [part for dataset in datasets.values() for part in dataset.partitions]
     if overlap := _find_partial_copy(partitions):
         return _format_refusal(overlap, datasets)

@@ -18,6 +18,7 @@ from dualgap.files.listing import FileState
 from dualgap.files.locations import parse_location
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.ingest.importer import Segment
+from dualgap.lake.snapshots import TableListing
 from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.schema.specification import ReadOptions
 from dualgap.storage.digests import Digest
@@ -33,10 +34,19 @@ class ListFiles(Request[dict[bytes, FileState]], frozen=True, tag=True):
     paths: list[bytes]
 
 
+class ListTable(Request[TableListing | None], frozen=True, tag=True):
+    """paths has one path. The reply is that of list_table."""
+
+    paths: list[bytes]
+    snapshot_id: int | None
+    root: bytes = b""
+
+
 class DescribeFiles(Request[tuple[SourceFile, SourceDescription | None]], frozen=True, tag=True):
     """There is no reply for a file among skipped_files, and no description for expired_keys.
 
-    A file is refused unless it is still that of its entry in listed_states.
+    A file is refused unless it is still that of its entry in listed_states. If paths belong to
+    a table, data_files has them, and each has a reply with a description.
     """
 
     paths: list[bytes]
@@ -46,6 +56,7 @@ class DescribeFiles(Request[tuple[SourceFile, SourceDescription | None]], frozen
     listed_states: dict[bytes, FileState] = msgspec.field(default_factory=dict)
     expired_keys: frozenset[int] = frozenset()
     defers_chunks: bool = False
+    data_files: dict[bytes, SourceFile] = msgspec.field(default_factory=dict)
 
 
 class HashFile(Request[bytes], frozen=True, tag=True):
@@ -86,7 +97,7 @@ class ParseFile(Request[Segment | ParseResult], frozen=True, tag=True):
     part_index: int
 
 
-ParserRequest = ListFiles | DescribeFiles | HashFile | SampleFile | ParseFile
+ParserRequest = ListFiles | ListTable | DescribeFiles | HashFile | SampleFile | ParseFile
 ParseReplies = AsyncGenerator[Segment | ParseResult, None]
 
 
@@ -141,7 +152,11 @@ class ParserPool:
 def _format_request(request: Request[Reply]) -> str:
     """Omit the queries of URIs, which may contain tokens."""
     assert isinstance(request, ParserRequest)
-    paths = request.paths if isinstance(request, ListFiles | DescribeFiles) else [request.file.name]
+    paths: list[bytes] | list[str] = (
+        [request.file.name]
+        if isinstance(request, HashFile | SampleFile | ParseFile)
+        else request.paths
+    )
     names = ", ".join(str(parse_location(os.fsdecode(path))) for path in paths)
     return f"{type(request).__name__} of {names}"
 

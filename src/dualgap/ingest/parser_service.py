@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import numpy as np
 
-from dualgap.errors import DualgapError, InvalidInputError
+from dualgap.errors import DualgapError
 from dualgap.files.listing import list_files, require_unmoved, select_distinct_files
 from dualgap.files.locations import format_location, parse_location
 from dualgap.formats.tables.hashing_kernels import load_hashing_kernels
@@ -17,17 +17,21 @@ from dualgap.ingest.parser_pool import (
     DescribeFiles,
     HashFile,
     ListFiles,
+    ListTable,
     ParseFile,
     ParserRequest,
     SampleFile,
 )
 from dualgap.ingest.source_files import (
+    describe_data_file,
     describe_file,
     encode_file,
     hash_chunks,
     inspect_file,
+    require_unmodified,
     sample_file,
 )
+from dualgap.lake.tables import list_table
 from dualgap.rows.normalization import normalize_rows
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, decode_dictionary
 from dualgap.rows.packed.encoder import encode_block
@@ -90,6 +94,12 @@ def _compute_replies(request: ParserRequest) -> Iterator[object]:
             states = {file: state for found in listing for file, state in found.items()}
             files = select_distinct_files(states)
             yield {os.fsencode(format_location(file)): states[file] for file in files}
+        case ListTable(paths, snapshot_id, root):
+            directory = parse_location(os.fsdecode(root)) if root else None
+            yield list_table(parse_location(os.fsdecode(paths[0])), snapshot_id, directory)
+        case DescribeFiles(paths, options, data_files=data_files) if data_files:
+            for file in map(data_files.__getitem__, paths):
+                yield file, describe_data_file(file, options)
         case DescribeFiles(paths, options, thread_count, skipped_files, expected, expired_keys):
             for name in paths:
                 path = parse_location(os.fsdecode(name))
@@ -105,14 +115,13 @@ def _compute_replies(request: ParserRequest) -> Iterator[object]:
                     )
                 if name in expected:
                     require_unmoved(path, expected[name])
-                elif inspect_file(path, file.name) != file:
-                    raise InvalidInputError(f"{path} was modified during the import")
+                else:
+                    require_unmodified(file)
         case HashFile(file, start, stop, thread_count):
             yield hash_chunks(parse_location(file.name), range(start, stop), thread_count)
-            if inspect_file(path := parse_location(file.name), file.name) != file:
-                raise InvalidInputError(f"{path} was modified during the import")
+            require_unmodified(file)
         case SampleFile(file, options, start, row_count):
-            yield sample_file(parse_location(file.name), options, start, row_count)
+            yield sample_file(file, options, start, row_count)
         case ParseFile(file, options, plan, content, thread_count, part_index):
             path = parse_location(file.name)
             _last_dictionary = decode_dictionary(content) if content else _last_dictionary

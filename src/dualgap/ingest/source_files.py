@@ -4,6 +4,7 @@ import logging
 import math
 import os
 import sys
+import time
 from collections.abc import Iterator
 from functools import partial
 
@@ -25,6 +26,7 @@ from dualgap.ingest.import_planning import (
     PartitionPlan,
     SourceDescription,
     SourceFile,
+    identify_object,
 )
 from dualgap.ingest.importer import Segment
 from dualgap.ingest.parser_pool import ParseResult
@@ -44,6 +46,8 @@ from dualgap.storage.digests import compute_digest
 
 HASH_CHUNK_BYTES = 2**23
 FINGERPRINT_SAMPLE_BYTES = 2**16
+# An object's modification time has whole seconds, so a younger one could be replaced unnoticed.
+MIN_OBJECT_AGE_SECONDS = 3
 
 
 def inspect_file(path: Location, name: str) -> SourceFile:
@@ -56,10 +60,8 @@ def inspect_file(path: Location, name: str) -> SourceFile:
     except UnicodeError:
         raise InvalidInputError(f"file name {name!a} is not valid UTF-8") from None
     with translate_errors(path):
-        if isinstance(path, RemotePath):  # Its URI identifies it, and a read would be a request.
-            size, modification_time = path.stat()
-            fingerprint = compute_digest(f"{path} {size} {modification_time}".encode())
-            return SourceFile(name, size, fingerprint)
+        if isinstance(path, RemotePath):
+            return identify_object(path, name, *path.stat())
         status = path.stat()
         with path.open("rb") as file:
             head = file.read(FINGERPRINT_SAMPLE_BYTES)
@@ -67,6 +69,30 @@ def inspect_file(path: Location, name: str) -> SourceFile:
             tail = file.read(FINGERPRINT_SAMPLE_BYTES)
     attributes = (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
     return SourceFile(name, status.st_size, compute_digest(repr(attributes).encode() + head + tail))
+
+
+def require_unmodified(file: SourceFile) -> None:
+    path = parse_location(file.name)
+    if inspect_file(path, file.name) != file:
+        raise InvalidInputError(f"{path} was modified during the import")
+
+
+def describe_data_file(file: SourceFile, options: ReadOptions) -> SourceDescription:
+    """Only the footer is read, because the log identifies the content."""
+    assert file.lake_file
+    path = parse_location(file.name)
+    properties = describe_source(path, options, file.lake_file)
+    content = file.lake_file.data_file.key, properties.column_mapping, properties.row_parameters
+    return SourceDescription(
+        str(path),
+        compute_digest(msgspec.json.encode(content, order="sorted")),
+        properties.specification,
+        properties.row_count,
+        properties.feature_count,
+        absent_columns=properties.absent_columns,
+        part_bounds=properties.part_bounds,
+        read_key=file.compute_read_key(options),
+    )
 
 
 def describe_file(
@@ -82,13 +108,18 @@ def describe_file(
     A large table's digest is that of the digests of its chunks, which several workers can read.
     Other files keep the sequential digest, because earlier releases may have stored them.
     """
+    read_key = 0
+    if isinstance(path, RemotePath):
+        file = inspect_file(path, name)
+        if 0 < path.stat().st_mtime <= time.time() - MIN_OBJECT_AGE_SECONDS:
+            read_key = file.compute_read_key(options)
     revision = read_revision(path)
     properties = describe_source(path, options)
     specification, row_count, feature_count, parameters, alternatives = properties[:5]
     others = [other for other in alternatives if other != parameters]
     hashers = list(map(_create_content_hasher, [parameters, *others]))
-    with translate_errors(path), path.open("rb") as file:
-        chunks = range(math.ceil(file.seek(0, os.SEEK_END) / HASH_CHUNK_BYTES))
+    with translate_errors(path), path.open("rb") as stream:
+        chunks = range(math.ceil(stream.seek(0, os.SEEK_END) / HASH_CHUNK_BYTES))
         is_typed = specification.hashing and specification.hashing.version >= FIRST_TYPED_VERSION
         is_chunked = bool(is_typed) and len(chunks) > 1
         tasks = (partial(_read_chunk, path, index) for index in chunks if not is_chunked)
@@ -118,6 +149,7 @@ def describe_file(
         properties.absent_columns,
         properties.part_bounds,
         len(chunks) if is_chunked else 0,
+        read_key,
     )
     if is_chunked and not defers_chunks:
         return description.add_chunk_digests(hash_chunks(path, chunks, thread_count))
@@ -150,11 +182,11 @@ def _list_default_fields(
         yield "vector_column"
 
 
-def sample_file(path: Location, options: ReadOptions, start: int, row_count: int) -> SampleCounts:
+def sample_file(file: SourceFile, options: ReadOptions, start: int, row_count: int) -> SampleCounts:
     """Only encode_file reports invalid rows, so that they appear once."""
     logging.disable(logging.WARNING)
     try:
-        source = open_source(path, options)
+        source = open_source(file.name, options, lake_file=file.lake_file)
         source.part = range(start, sys.maxsize) if start else None
         rows = next(split_into_blocks(read_source(source, 1), row_count), EMPTY_ROWS)
     except InvalidInputError:
@@ -175,7 +207,8 @@ def encode_file(
 ) -> Iterator[Segment | ParseResult]:
     """Raises at the end if the file has changed since inspect_file, and so since it was hashed."""
     max_invalid_rows = max(options.max_invalid_rows, plan.max_invalid_rows)
-    source = open_source(path, msgspec.structs.replace(options, max_invalid_rows=max_invalid_rows))
+    file_options = msgspec.structs.replace(options, max_invalid_rows=max_invalid_rows)
+    source = open_source(path, file_options, lake_file=file.lake_file)
     if plan.source.estimated_row_count:
         require_same_specification(
             source.specification, plan.source.specification, str(path), "the import"
@@ -185,7 +218,9 @@ def encode_file(
         source.part = range(*plan.source.part_bounds[part_index : part_index + 2])
     yield from encode_segments(read_source(source, thread_count), plan, dictionary, thread_count)
     path = parse_location(format_location(path))
-    if inspect_file(path, file.name) != file or plan.source.revision != read_revision(path):
+    if not file.lake_file and (  # The data files of a table are immutable.
+        inspect_file(path, file.name) != file or plan.source.revision != read_revision(path)
+    ):
         raise InvalidInputError(f"{path} was modified during the import")
     yield ParseResult(
         source.invalid_row_count, options.feature_count or 0, source.unterminated_length

@@ -4,6 +4,7 @@ import msgspec
 
 from dualgap.ingest.file_parts import FilePart
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
+from dualgap.lake.snapshots import TableListing
 from dualgap.protocol.records import Partition
 from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.schema.specification import ReadOptions
@@ -22,13 +23,15 @@ class FileListing(msgspec.Struct, frozen=True):
     """named_paths maps each requested path to its forms with and without symbolic links.
 
     Those and the files' names are relative to the import directory. empty_paths are the requested
-    paths without files. is_remote means that the import directory is a URI.
+    paths without files. is_remote means that the import directory is a URI. If the only path
+    is a table, table has its files instead.
     """
 
     files: tuple[ListedFile, ...]
     named_paths: dict[str, tuple[str, ...]]
     empty_paths: tuple[str, ...]
     is_remote: bool = False
+    table: TableListing | None = None
 
 
 class ListWorkerFiles(Request[FileListing | None], frozen=True):
@@ -42,6 +45,7 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
     operation_id: str
     paths: tuple[str, ...]
     node_id: str
+    snapshot_id: int | None = None
 
 
 class DescribeWorkerFiles(Request[list[SourceDescription] | None], frozen=True):

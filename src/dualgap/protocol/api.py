@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from dualgap.lake.snapshots import Snapshot
 from dualgap.protocol.records import (
     BlockReference,
     Dataset,
@@ -192,7 +193,7 @@ class AddPartitions(Change[None], frozen=True):
 
     New blobs were put with write_sequence.
 
-    With identities, the dataset then has only those partitions, in that order.
+    With identities, the dataset then has only those partitions, in that order, and snapshot.
     With expiry, it then has that min_interval and those expired_files.
     """
 
@@ -202,6 +203,7 @@ class AddPartitions(Change[None], frozen=True):
     write_sequence: int = msgspec.field(name="stamp")
     identities: tuple[str, ...] | None = None
     expiry: tuple[int | None, dict[int, int]] | None = None
+    snapshot: Snapshot | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("dataset", self.dataset), ("import", self.dataset)]

@@ -45,8 +45,11 @@ class Overlap(NamedTuple):
 
 
 def get_rows_key(partition: Partition) -> Hashable:
-    """Partitions with equal rows have equal keys, except the numbered parts of one matrix."""
-    if partition.row_identity is None:
+    """Partitions with equal rows have equal keys, except the numbered parts of one matrix.
+
+    Every data file of a table counts, whatever its rows are.
+    """
+    if partition.row_identity is None or partition.is_data_file:
         return partition.identity
     occurrence = partition.identity.split("-")[1:2] if partition.is_appended else []
     return partition.summary.row_count, partition.row_identity.digest, "".join(occurrence) or "0"

@@ -14,6 +14,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.lake.snapshots import Snapshot
 from dualgap.protocol.duplicates import find_overlap, get_rows_key, require_same_sampling_rate
 from dualgap.protocol.intervals import count_interval_rows, is_expired, list_populated_intervals
 from dualgap.protocol.records import Partition
@@ -59,6 +60,7 @@ class ImportResult:
 
     Intervals that start before min_interval have expired. deleted includes the partitions that have
     no later one, and expired_file_count counts the listed files that have none.
+    snapshot is that of the imported table.
     """
 
     partitions: tuple[Partition, ...]
@@ -72,6 +74,7 @@ class ImportResult:
     absent_columns: Mapping[str, int] = field(default_factory=dict)
     min_interval: int | None = None
     expired_file_count: int = 0
+    snapshot: Snapshot | None = None
 
     @property
     def others(self) -> tuple[Partition, ...]:

@@ -1,10 +1,12 @@
 """Stored records. The root is the only entry point; everything else is an immutable blob."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import ClassVar, Literal
 
 import msgspec
 
+from dualgap.errors import ConflictError
+from dualgap.lake.snapshots import Snapshot
 from dualgap.model.losses import Loss
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.rows.row_filter import RowFilter
@@ -57,6 +59,8 @@ class FilePath(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     resolved has no symbolic links, and aliases are the other paths under which the file was named.
     workers had the file; it is empty if all could read it, and None for a file of the client.
     is_reused means that a later import has listed other rows under this path.
+    read_key hashes the fingerprint and the read options of an object or of a table's data file. An
+    import that lists the same again need not read the file. It is 0 if that would be unsafe.
     """
 
     resolved: str
@@ -64,6 +68,7 @@ class FilePath(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     workers: tuple[str, ...] | None = None
     content_digest: Digest = ""
     is_reused: bool = False
+    read_key: int = 0
 
 
 class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
@@ -82,6 +87,9 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
 
     dictionary is that of the block list. interval_row_counts has each interval's start and row
     count, if the rows have times. extra_columns names its blocks' extra labels and attributes.
+
+    is_data_file is set for the live rows of a file of a Delta Lake or Iceberg table. Its identity
+    hashes the file's entry in the log, its deletes and its columns' names instead of the content.
 
     A job with a selection has the selected rows of each partition under that partition's identity.
     Its selection_key then hashes the stored block list and the RowFilter.
@@ -104,6 +112,7 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     interval_row_counts: tuple[tuple[int, int], ...] = ()
     extra_columns: ExtraColumns | msgspec.UnsetType = msgspec.UNSET
     selection_key: Digest | msgspec.UnsetType = msgspec.UNSET
+    is_data_file: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def workers(self) -> tuple[str, ...] | None:
@@ -132,6 +141,8 @@ class Dataset(msgspec.Struct, frozen=True):
     Intervals that start before min_interval have expired, and every partition has a later one.
     expired_files has the last interval of files without a later one, by the keys of
     compute_file_key, so that an import need not read them again.
+
+    With snapshot, the partitions are all of its data files that have unexpired rows.
     """
 
     record_version: ClassVar[int] = 3
@@ -141,6 +152,14 @@ class Dataset(msgspec.Struct, frozen=True):
     earlier_specifications: dict[str, FeatureSpecification] = {}
     min_interval: int | None = None
     expired_files: dict[int, int] = {}
+    snapshot: Snapshot | None = None
+
+    def require_complete_snapshot(self, name: str, kept: Sequence[Partition]) -> None:
+        if self.snapshot and 0 < len(kept) < len(self.partitions):
+            raise ConflictError(
+                f"dataset {name!r} has {self.snapshot}, so its partitions cannot be deleted "
+                "singly; delete the rows in the table and import it with --replace, or use --window"
+            )
 
     def get_specification(self, partition: Partition) -> FeatureSpecification:
         """Return one with the columns and crosses that partition was read with."""
@@ -232,6 +251,7 @@ class Version(msgspec.Struct, frozen=True):
 
     next_manifest is the result of the pass that evaluated the model, if its duals give the bound.
     round is then that of the pass, and a warm start continues from there.
+    snapshots are those of the job's training datasets that mirror a table.
     """
 
     model: str
@@ -252,6 +272,7 @@ class Version(msgspec.Struct, frozen=True):
     pinned: bool = False
     is_weights_only: bool = False
     next_manifest: Digest | None = None
+    snapshots: tuple[Snapshot, ...] = ()
 
     @property
     def state_manifest(self) -> Digest:
@@ -335,6 +356,7 @@ class Job(msgspec.Struct, frozen=True):
     unevaluated_model_count: int = 0
     queued_seconds: float = 0.0
     wait_reason: str | None = None
+    snapshots: tuple[Snapshot, ...] = ()
 
     def get_dual_bound_version(self) -> Version | None:
         """Return the version that has the best dual bound of the plan of head."""

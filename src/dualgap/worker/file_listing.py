@@ -57,7 +57,8 @@ def create_listing(directory: Location, names: tuple[str, ...]) -> FileListing:
         target = file.resolve()
         resolved = format_path(target)
         inspected = replace(inspect_file(target, resolved), name=format_path(file))
-        require_unmoved(file, states[file])
+        if isinstance(file, Path):  # An object's fingerprint is that of its listed state.
+            require_unmoved(file, states[file])
         files.append(ListedFile(inspected, resolved, tuple(sorted(aliases[target] - {resolved}))))
     empty_paths = tuple(name for name, found in zip(names, listing, strict=True) if not found)
     return FileListing(tuple(files), named_paths, empty_paths, isinstance(root, RemotePath))

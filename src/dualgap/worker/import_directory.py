@@ -15,10 +15,18 @@ from dualgap.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
-from dualgap.files.locations import Location, format_location, parse_location
+from dualgap.files.locations import Location, RemotePath, format_location, parse_location
 from dualgap.ingest.file_parts import FilePart, write_file, write_replies
 from dualgap.ingest.import_planning import SourceDescription, SourceFile
-from dualgap.ingest.parser_pool import DescribeFiles, HashFile, ParseFile, ParserPool, SampleFile
+from dualgap.ingest.parser_pool import (
+    DescribeFiles,
+    HashFile,
+    ListTable,
+    ParseFile,
+    ParserPool,
+    SampleFile,
+)
+from dualgap.lake.tables import find_table_format
 from dualgap.node.context import NodeContext
 from dualgap.operations.import_requests import (
     DescribeWorkerFiles,
@@ -58,19 +66,33 @@ class ImportDirectory:
             raise UnavailableError(f"worker {context.node_id} has its address {context.address}")
         if self._directory is None:
             return FileListing((), {}, request.paths)
+        if len(request.paths) == 1:
+            path = await run_blocking(self._locate_path, request.paths[0])
+            if await run_blocking(find_table_format, path):
+                name, root = (os.fsencode(format_location(x)) for x in (path, self._directory))
+                with self._use_pool() as pool:
+                    (table,) = await pool.collect_replies(
+                        ListTable([name], request.snapshot_id, root)
+                    )
+                return FileListing((), {}, (), isinstance(path, RemotePath), table)
         return await run_blocking(create_listing, self._directory, request.paths)
 
     async def describe_files(self, request: DescribeWorkerFiles) -> list[SourceDescription]:
-        paths = await run_blocking(lambda: [self._locate_path(x.name) for x in request.files])
-        names = [os.fsencode(format_location(path)) for path in paths]
+        files = await run_blocking(lambda: list(map(self._locate_file, request.files)))
+        names = [os.fsencode(file.name) for file in files]
         with self._use_pool() as pool:
             description_request = DescribeFiles(
-                names, request.options, self._count_threads(), defers_chunks=request.defers_chunks
+                names,
+                request.options,
+                self._count_threads(),
+                defers_chunks=request.defers_chunks,
+                data_files={os.fsencode(file.name): file for file in files if file.lake_file},
             )
             replies = await pool.collect_replies(description_request)
         descriptions = []
-        for path, listed, (file, description) in zip(paths, request.files, replies, strict=True):
+        for listed, (file, description) in zip(request.files, replies, strict=True):
             if file.fingerprint != listed.fingerprint:
+                path = parse_location(file.name)
                 raise InvalidInputError(f"{path} was modified during the import")
             assert description is not None
             descriptions.append(replace(description, name=listed.name))
@@ -131,7 +153,14 @@ class ImportDirectory:
                 self._reader = BlockReader(self._blobs)
 
     def _locate_file(self, file: SourceFile) -> SourceFile:
-        return replace(file, name=format_location(self._locate_path(file.name)))
+        def locate_name(name: str) -> str:
+            return format_location(self._locate_path(name))
+
+        if lake_file := file.lake_file:
+            deletes = lake_file.data_file.deletes
+            deletes = tuple(replace(x, name=x.name and locate_name(x.name)) for x in deletes)
+            lake_file = replace(lake_file, data_file=replace(lake_file.data_file, deletes=deletes))
+        return replace(file, name=locate_name(file.name), lake_file=lake_file)
 
     def _locate_path(self, name: str) -> Location:
         if self._directory is None:

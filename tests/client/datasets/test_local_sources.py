@@ -40,7 +40,7 @@ async def test_blocks_follow_the_actual_plan(tmp_path, prefetched_rows_per_block
     files, blobs = LocalFiles(ReadOptions()), RecordingBlobs()
     try:
         await files.describe_files([path])
-        (source,) = files.create_sources(blobs)
+        (source,) = files.create_listing(blobs).sources
 
         def create_plan(rows_per_block):
             return PartitionPlan(source.description, "identity", 1.0, rows_per_block, 0)

@@ -64,6 +64,7 @@ async def delete_partitions(
             )
         deleted = {part.identity: part for part in selected}
         kept = tuple(part for part in dataset.partitions if part.identity not in deleted)
+        dataset.require_complete_snapshot(name, kept)
         result = DeletionResult(tuple(deleted.values()), kept)
         used_selectors = {
             item: tuple(part.identity for part in _match_file_name(kept, item))

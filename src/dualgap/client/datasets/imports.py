@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
 from dualgap.client.datasets.partition_repair import PartitionRepair
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.sources import Listing, Source, SourceLister, merge_equal_files
+from dualgap.client.datasets.table_mirrors import adapt_rules
 from dualgap.client.session.connection import Connection
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
 from dualgap.ingest.copies import find_copies
@@ -71,7 +73,7 @@ class ImportOptions:
 async def import_sources(
     connection: Connection,
     dataset: str,
-    sources: Sequence[Source] | SourceLister,
+    sources: Listing | SourceLister,
     options: ImportOptions,
 ) -> ImportResult:
     """A SourceLister is called again if a concurrent command has outdated its listing."""
@@ -80,10 +82,8 @@ async def import_sources(
     validate_sampling_rate(options.negative_sampling_rate)
     await wait_for_row_identities(connection, [dataset])
 
-    async def list_sources(
-        specification: FeatureSpecification | None, keys: frozenset[int]
-    ) -> Listing:
-        return await sources(specification, keys) if callable(sources) else Listing(sources)
+    async def list_sources(*arguments: Any) -> Listing:
+        return await sources(*arguments) if callable(sources) else sources
 
     async def run_import(lease: RenewedLease) -> ImportResult:
         planner = _ImportPlanner(connection, lease, dataset, list_sources, options)
@@ -133,6 +133,10 @@ async def find_dataset(connection: Connection, name: str) -> Dataset | None:
     return None
 
 
+class _RecalledSourceError(Exception):
+    """A file must be parsed, although it is unchanged, as when its partition's blobs are lost."""
+
+
 class _ImportPlanner:
     """Caches the listing, and the dictionary and partitions that were written under one lease."""
 
@@ -148,7 +152,7 @@ class _ImportPlanner:
         self._list_sources, self._options = list_sources, options
         self._listing: Listing | None = None
         self.listed_specification: FeatureSpecification | None = None
-        self._listed_import_count = 0
+        self._listed_import_count, self._recalls_files = 0, True
         self._listed_owners = set[tuple[str, str]]()
         self._written: dict[bytes, Partition] = {}
         self._dictionary: Dictionary | None = None
@@ -156,14 +160,17 @@ class _ImportPlanner:
         self._dictionaries = ImportDictionaries(connection.blobs, lease.write_sequence)
         self._repair = PartitionRepair(connection.blobs, self._dictionaries)
 
-    async def plan_import(
-        self, min_interval: float = math.inf
-    ) -> tuple[ImportResult, AddPartitions]:
-        """Return the result and the request for the dataset's current state.
+    async def plan_import(self) -> tuple[ImportResult, AddPartitions]:
+        """Return the result and the request for the dataset's current state."""
+        try:
+            return await self._plan_import(math.inf)
+        except _RecalledSourceError:
+            self._listing, self._recalls_files = None, False
+            return await self._plan_import(math.inf)
 
-        An expired file is read again if it has an interval from min_interval on.
-        """
-        record, rules = await find_dataset(self._connection, self._name), self._options.rules
+    async def _plan_import(self, min_interval: float) -> tuple[ImportResult, AddPartitions]:
+        """An expired file is read again if it has an interval from min_interval on."""
+        record = await find_dataset(self._connection, self._name)
         stored = record.partitions if record else ()
         expired_keys = select_expired_keys(record, min_interval)
         listing = await self._update_listing(
@@ -171,6 +178,8 @@ class _ImportPlanner:
         )
         if self._last_plan and self._last_plan[0] == (record, listing, min_interval):
             return self._last_plan[1]
+        snapshot = listing.snapshot
+        rules = adapt_rules(self._options.rules, self._name, record, snapshot)
         _require_files(listing, stored if rules.replace else ())
         copies = [item for item in listing.sources if get_content_key(item) in expired_keys]
         sources = merge_equal_files(
@@ -183,9 +192,9 @@ class _ImportPlanner:
         specification = merge_specifications(specifications + listed)
         require_same_targets(listed if rules.replace else specifications + listed)
 
-        # With --overwrite, a stored file is read again if its partition lacks an extra column.
-        columns = specification.extra_columns
-        kept = [part for part in stored if not rules.overwrite or part.extra_columns == columns]
+        # With --overwrite or a table, a file is read again if its partition lacks an extra column.
+        columns, backfills = specification.extra_columns, rules.overwrite or snapshot
+        kept = [part for part in stored if not backfills or part.extra_columns == columns]
         known = find_known_partitions(descriptions, kept, self._options.negative_sampling_rate)
         plans = self._plan_partitions(sources, kept)
         written = await self._write_partitions(stored, sources, plans)
@@ -195,7 +204,7 @@ class _ImportPlanner:
             record.extend_specification(specification).earlier_specifications if record else {}
         )
         prefixes, versions = await self._compare_earlier_partitions(
-            earlier, stored, sources, plans, known, written
+            {} if snapshot else earlier, stored, sources, plans, known, written
         )
         files = [
             replace(
@@ -203,9 +212,12 @@ class _ImportPlanner:
             )
             for index, source in enumerate(sources)
         ]
-        prefixes += await self._find_prefixes(
-            specification, stored, list(known.values()), list(written.values())
-        )
+        if snapshot:
+            files = [replace(file, is_data_file=True) for file in files]
+        else:
+            prefixes += await self._find_prefixes(
+                specification, stored, list(known.values()), list(written.values())
+            )
         named_paths = frozenset[str]().union(*listing.named_paths.values())
         window = record.min_interval if record else None, event_time.resolution if event_time else 1
         result = await run_blocking(
@@ -213,7 +225,7 @@ class _ImportPlanner:
         )
         omitted_keys = [*listing.expired_keys, *map(get_content_key, copies)]
         if not select_expired_keys(record, get_min_interval(result)).issuperset(omitted_keys):
-            return await self.plan_import(get_min_interval(result))  # The window has grown.
+            return await self._plan_import(get_min_interval(result))  # The window has grown.
         expired_files = update_expired_files(
             record, result, zip(sources, files, strict=True), copies
         )
@@ -223,6 +235,7 @@ class _ImportPlanner:
         result = dataclasses.replace(
             result,
             absent_columns=dict(absent_columns),
+            snapshot=snapshot,
             expired_file_count=result.expired_file_count + len(omitted_keys),
         )
 
@@ -249,6 +262,7 @@ class _ImportPlanner:
             self._lease.write_sequence,
             identities,
             (result.min_interval, expired_files),
+            snapshot,
         )
         self._last_plan = (record, listing, min_interval), (result, request)
         return result, request
@@ -282,7 +296,8 @@ class _ImportPlanner:
                 )
             )
         ):
-            self._listing = await self._list_sources(specification, expired_keys)
+            recallable = stored if self._recalls_files else ()
+            self._listing = await self._list_sources(specification, expired_keys, recallable)
             self.listed_specification, self._listed_import_count = specification, import_count
             self._listed_owners = owners
         return self._listing
@@ -290,7 +305,7 @@ class _ImportPlanner:
     def _plan_partitions(
         self, sources: Sequence[Source], stored: Sequence[Partition]
     ) -> dict[int, PartitionPlan]:
-        return plan_partitions(
+        plans = plan_partitions(
             [source.description for source in sources],
             stored,
             self._options.negative_sampling_rate,
@@ -298,6 +313,9 @@ class _ImportPlanner:
             self._lease.write_sequence,
             self._lease.leader_address,
         )
+        if any(plan.source.is_recalled for plan in plans.values()):
+            raise _RecalledSourceError
+        return plans
 
     async def _write_partitions(
         self,

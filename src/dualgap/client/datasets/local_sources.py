@@ -9,15 +9,25 @@ from functools import partial
 from msgspec.structs import replace
 
 from dualgap.client.datasets.dictionaries import compute_sample_size, sample_sources
-from dualgap.client.datasets.sources import Source
+from dualgap.client.datasets.sources import Listing, Source
+from dualgap.client.datasets.table_mirrors import get_snapshot
 from dualgap.cluster.fork_server import fork_server
-from dualgap.files.locations import AnyLocation, format_location, parse_location
+from dualgap.files.listing import FileState
+from dualgap.files.locations import AnyLocation, RemotePath, format_location, parse_location
 from dualgap.ingest.file_parts import FilePart, write_file, write_replies
-from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
+from dualgap.ingest.import_planning import (
+    PartitionPlan,
+    SourceDescription,
+    SourceFile,
+    identify_data_files,
+    identify_object,
+    recall_descriptions,
+)
 from dualgap.ingest.importer import Segment
 from dualgap.ingest.parser_pool import (
     DescribeFiles,
     ListFiles,
+    ListTable,
     ParseFile,
     ParseReplies,
     ParseResult,
@@ -25,6 +35,7 @@ from dualgap.ingest.parser_pool import (
     SampleFile,
 )
 from dualgap.ingest.source_columns import unify_descriptions
+from dualgap.lake.snapshots import Snapshot
 from dualgap.protocol.records import FilePath, Partition
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts, select_dictionary
 from dualgap.runtime.concurrency import gather_results, run_blocking, start_shared_task
@@ -43,9 +54,11 @@ _PartKey = tuple[int, int, int, str]
 class LocalFiles:
     """The files of one import, and the processes that parse them."""
 
-    def __init__(self, options: ReadOptions) -> None:
+    def __init__(self, options: ReadOptions, snapshot_id: int | None = None) -> None:
         self.descriptions: list[SourceDescription] = []
-        self.omitted_keys: list[int] = []
+        self._omitted_keys: list[int] = []
+        self._snapshot_id = snapshot_id
+        self._snapshot: Snapshot | None = None
         self._stated_options = self._options = options
         self._described: dict[bytes, tuple[SourceFile, SourceDescription]] = {}
         self._pool = ParserPool(count_cores(), fork_server.fork_parser)
@@ -62,20 +75,26 @@ class LocalFiles:
         paths: Sequence[AnyLocation],
         options: ReadOptions | None = None,
         expired_keys: frozenset[int] = frozenset(),
+        stored: Sequence[Partition] = (),
     ) -> None:
         """List the files under paths. A later call reads only those that are new or modified.
 
-        Files with one of expired_keys are omitted, and their keys are kept in omitted_keys.
+        Files with one of expired_keys are omitted. The other arguments are those of a SourceLister.
         """
         if options is not None and options != self._stated_options:
             self._stated_options, self._described = options, {}
         pool, options = self._pool, self._stated_options
         fork_server.start_process(next(map(parse_location, paths), None))
-        locations = [os.fsencode(format_location(path)) for path in paths]
-        (states,) = await pool.collect_replies(ListFiles(locations))
-        names, expired = list(states), dict[bytes, int]()
-        batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
-        thread_count = math.ceil(pool.process_count / max(1, len(names)))
+        states, listed = await self._list_files(paths)
+        recalled = recall_descriptions(listed.values(), options, stored)
+        keys = {name: file.compute_key() for name, file in listed.items()}
+        expired = {name: key for name, key in keys.items() if key in expired_keys}
+        described = {name: item for name, item in self._described.items() if name in listed}
+        described |= {name: (f, recalled[f]) for name, f in listed.items() if f in recalled}
+        described = {name: item for name, item in described.items() if item[0] == listed[name]}
+        new = [name for name in states or listed if not (name in expired or name in described)]
+        batch_size = len(new) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
+        thread_count = math.ceil(pool.process_count / max(1, len(new)))
 
         async def describe_batch(batch: list[bytes]) -> None:
             request = DescribeFiles(
@@ -83,8 +102,9 @@ class LocalFiles:
                 options,
                 thread_count,
                 frozenset(self._described[name][0] for name in batch if name in self._described),
-                listed_states={name: states[name] for name in batch},
+                listed_states={name: states[name] for name in batch if states},
                 expired_keys=expired_keys,
+                data_files={name: listed[name] for name in batch if self._snapshot},
             )
             for file, description in await pool.collect_replies(request):
                 if description is None:
@@ -92,16 +112,34 @@ class LocalFiles:
                 else:
                     self._described[os.fsencode(file.name)] = file, description
 
-        starts = range(0, len(names), batch_size)
-        await gather_results(describe_batch(names[start : start + batch_size]) for start in starts)
-        names = [name for name in names if name not in expired]
-        self._files = [self._described[name][0] for name in names]
-        self.descriptions, self._options = unify_descriptions(
-            [self._described[name][1] for name in names], options
-        )
-        byte_count = sum(file.byte_count for file in self._files)
+        starts = range(0, len(new), batch_size)
+        await gather_results(describe_batch(new[start : start + batch_size]) for start in starts)
+        described = self._described | described
+        items = [described[name] for name in states or listed if name not in expired]
+        self._files = [file for file, _ in items]
+        self.descriptions, self._options = unify_descriptions([item for _, item in items], options)
+        byte_count = sum(file.byte_count for file in self._files if file not in recalled)
         self._bytes_per_core = max(1, byte_count / pool.process_count)
-        self.omitted_keys = list(expired.values())
+        self._omitted_keys = list(expired.values())
+
+    async def _list_files(
+        self, paths: Sequence[AnyLocation]
+    ) -> tuple[dict[bytes, FileState], dict[bytes, SourceFile]]:
+        """Return the files of a walk, and those files whose fingerprints need no read."""
+        locations, table = [os.fsencode(format_location(path)) for path in paths], None
+        if len(locations) == 1:
+            (table,) = await self._pool.collect_replies(ListTable(locations, self._snapshot_id))
+        self._snapshot = get_snapshot(table, self._snapshot_id)
+        if table:
+            return {}, {os.fsencode(file.name): file for file in identify_data_files(table)}
+        (states,) = await self._pool.collect_replies(ListFiles(locations))
+        return states, {
+            name: identify_object(
+                path, os.fsdecode(name), state.byte_count, state.modification_time
+            )
+            for name, state in states.items()
+            if b"://" in name and isinstance(path := parse_location(os.fsdecode(name)), RemotePath)
+        }
 
     async def start_prefetch(self, expected_plans: Mapping[int, PartitionPlan]) -> None:
         """Parse the first files into memory until the first partition is written.
@@ -141,8 +179,8 @@ class LocalFiles:
             for _ in range(self._pool.process_count)
         ]
 
-    def create_sources(self, blobs: BlobClient) -> list[Source]:
-        return [
+    def create_listing(self, blobs: BlobClient) -> Listing:
+        sources = [
             Source(
                 item,
                 partial(self._count_sample, index),
@@ -152,6 +190,7 @@ class LocalFiles:
             )
             for index, (file, item) in enumerate(zip(self._files, self.descriptions, strict=True))
         ]
+        return Listing(sources, expired_keys=self._omitted_keys, snapshot=self._snapshot)
 
     async def close(self) -> None:
         tasks = [*self._prefetch_loops, *self._prefetches.values()]
@@ -205,4 +244,6 @@ def _create_path(description: SourceDescription) -> FilePath:
     name = description.name
     resolved = name if "://" in name else os.path.realpath(name)
     resolved = os.fsencode(resolved).decode(errors="backslashreplace")
-    return FilePath(resolved, () if resolved == name else (name,), None, description.content_digest)
+    aliases = () if resolved == name else (name,)
+    digest, read_key = description.content_digest, description.read_key
+    return FilePath(resolved, aliases, None, digest, read_key=read_key)

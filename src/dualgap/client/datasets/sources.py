@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
+from dualgap.lake.snapshots import Snapshot
 from dualgap.protocol.records import FilePath, Partition
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.schema.specification import FeatureSpecification
@@ -32,17 +33,22 @@ class Listing:
 
     named_paths maps each argument of --on-workers to its forms relative to the import directories,
     with and without symbolic links. empty_paths are the arguments under which no worker has a file.
-    expired_keys are those of the files that sources omits.
+    expired_keys are those of the files that sources omits. With snapshot, the sources are the data
+    files of a table.
     """
 
     sources: Sequence[Source]
     named_paths: Mapping[str, frozenset[str]] = field(default_factory=dict)
     empty_paths: Sequence[str] = ()
     expired_keys: Sequence[int] = ()
+    snapshot: Snapshot | None = None
 
 
-# The arguments are the dataset's specification, if that exists, and the keys of files to omit.
-SourceLister = Callable[[FeatureSpecification | None, frozenset[int]], Awaitable[Listing]]
+# The arguments are the dataset's specification, if that exists, the keys of files to omit, and the
+# partitions from which descriptions may be recalled.
+SourceLister = Callable[
+    [FeatureSpecification | None, frozenset[int], Sequence[Partition]], Awaitable[Listing]
+]
 
 
 def merge_equal_files(sources: Sequence[Source]) -> list[Source]:

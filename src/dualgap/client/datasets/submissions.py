@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from dualgap.client.datasets.imports import ImportOptions, find_dataset, import_sources
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.selections import warn_of_absent_columns
-from dualgap.client.datasets.sources import Source
+from dualgap.client.datasets.sources import Listing
 from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.ingest.import_planning import compute_identities
@@ -28,20 +28,21 @@ MAX_TEMPORARY_IMPORT_COUNT = 8
 async def submit_with_sources(
     connection: Connection,
     options: JobOptions,
-    sources: Sequence[Source],
+    listing: Listing,
     negative_sampling_rate: float,
     max_invalid_rows: int,
     attach: bool = False,
     previous_partitions: Sequence[Partition] = (),
 ) -> Job:
-    """Submit a job on options.datasets and on sources, through a temporary dataset.
+    """Submit a job on options.datasets and on listing, through a temporary dataset.
 
     A job fixes its partitions at submission, so the dataset exists only from the import's commit
     until then. Its name depends on the model and the rows. A retry therefore has equal options,
     and the model's next submission deletes a dataset that a killed client has left.
     """
-    descriptions = [source.description for source in sources]
+    descriptions = [source.description for source in listing.sources]
     identities = " ".join(compute_identities(descriptions, negative_sampling_rate))
+    identities += f" {listing.snapshot.snapshot_id}" if listing.snapshot else ""
     prefix = f"{TEMPORARY_DATASET_PREFIX}.{compute_digest(options.model.encode())[:16]}."
     dataset = prefix + compute_digest(identities.encode())[:16]
     known_job = await find_job(connection, options.job_id)
@@ -65,7 +66,7 @@ async def submit_with_sources(
             # Before any file is parsed, this attaches to a known job or refuses invalid options.
             with suppress(NotFoundError):
                 return await connection.send_write(request)
-            await import_sources(connection, dataset, sources, import_options)
+            await import_sources(connection, dataset, listing, import_options)
             await warn_of_absent_columns(connection, request.options)
         return await connection.send_write(request)
 

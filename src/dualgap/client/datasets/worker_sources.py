@@ -9,13 +9,21 @@ from itertools import pairwise, starmap
 from msgspec.structs import replace
 
 from dualgap.client.datasets.sources import Listing, Source
+from dualgap.client.datasets.table_mirrors import get_snapshot
 from dualgap.client.datasets.worker_scheduler import MAX_OPEN_FILES, WorkerScheduler
 from dualgap.client.session.connection import Connection
-from dualgap.errors import UnavailableError
+from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.files.locations import AnyLocation, format_location, sort_naturally
 from dualgap.ingest.file_parts import FilePart, write_file
-from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
+from dualgap.ingest.import_planning import (
+    PartitionPlan,
+    SourceDescription,
+    SourceFile,
+    identify_data_files,
+    recall_descriptions,
+)
 from dualgap.ingest.source_columns import unify_descriptions
+from dualgap.lake.snapshots import TableListing
 from dualgap.operations.import_requests import (
     DescribeWorkerFiles,
     FileListing,
@@ -43,8 +51,10 @@ ABSENT_WORKER_REMEDY = "drain the worker to import without its files"
 class WorkerFiles:
     """The files under paths on all workers. An unmodified file is described only once."""
 
-    def __init__(self, connection: Connection, paths: Sequence[AnyLocation]) -> None:
-        self._connection = connection
+    def __init__(
+        self, connection: Connection, paths: Sequence[AnyLocation], snapshot_id: int | None = None
+    ) -> None:
+        self._connection, self._snapshot_id = connection, snapshot_id
         self._paths = tuple(map(format_location, paths))
         self._unwritten_rows = Counter[frozenset[str]]()  # Of parts, by the workers that have them.
         self._scheduler = WorkerScheduler(connection)
@@ -52,9 +62,15 @@ class WorkerFiles:
         self._options: ReadOptions | None = None
         self._descriptions: dict[SourceFile, SourceDescription] = {}
 
-    async def list_sources(self, options: ReadOptions, expired_keys: frozenset[int]) -> Listing:
-        """Order the files by name. Copies with one name on several workers are one source."""
-        listings = await _list_all_files(self._connection, self._paths)
+    async def list_sources(
+        self, options: ReadOptions, expired_keys: frozenset[int], stored: Sequence[Partition]
+    ) -> Listing:
+        """Order the files by name, or as their table does.
+
+        Copies with one name on several workers are one source.
+        """
+        listings, table = await self._list_files()
+        snapshot = get_snapshot(table, self._snapshot_id)
         named_paths = {
             path: frozenset(form for _, item in listings for form in item.named_paths.get(path, ()))
             for path in self._paths
@@ -65,7 +81,7 @@ class WorkerFiles:
         keys = {listed.file.compute_key() for _, item in listings for listed in item.files}
         expired = sorted(keys & expired_keys)
         if not (locations := _assign_workers(listings, expired_keys)):
-            return Listing((), named_paths, empty_paths, expired)
+            return Listing((), named_paths, empty_paths, expired, snapshot)
         if options != self._options:
             self._options, self._descriptions = options, {}
 
@@ -79,15 +95,20 @@ class WorkerFiles:
                     reply = await self._hash_chunks(file, workers, reply, piece_count)
                 self._descriptions[file] = reply
 
-        new = {key: item for key, item in locations.items() if key.file not in self._descriptions}
+        known = recall_descriptions((listed.file for listed in locations), options, stored)
+        known = {file: replace(item, name=file.name) for file, item in known.items()}
+        known |= self._descriptions
+        new = {key: item for key, item in locations.items() if key.file not in known}
         new_byte_count = sum(listed.file.byte_count for listed in new)
         await gather_results(map(describe_files, _batch_files(new)))
+        known |= self._descriptions
         copies = defaultdict(list)
         for listed in locations:
-            copies[listed.file.name, self._descriptions[listed.file].content_digest].append(listed)
-        groups = sort_naturally(map(copies.__getitem__, sorted(copies)), lambda x: x[0].file.name)
+            copies[listed.file.name, known[listed.file].content_digest].append(listed)
+        groups = list(map(copies.__getitem__, copies if table else sorted(copies)))
+        groups = groups if table else sort_naturally(groups, lambda group: group[0].file.name)
         descriptions, unified_options = unify_descriptions(
-            [self._descriptions[group[0].file] for group in groups], options
+            [known[group[0].file] for group in groups], options
         )
         remote_ids = {worker.node_id for worker, listing in listings if listing.is_remote}
 
@@ -114,6 +135,7 @@ class WorkerFiles:
             workers = defaultdict[FilePath, set[str]](set)
             for listed in group:
                 path = FilePath(listed.resolved, listed.aliases, (), description.content_digest)
+                path = replace(path, read_key=known[listed.file].read_key)
                 workers[path].update(worker.node_id for worker in locations[listed])
             paths = (
                 path
@@ -125,7 +147,29 @@ class WorkerFiles:
             return Source(description, count_sample, write_partition, tuple(paths), file_keys)
 
         sources = list(map(create_source, groups, descriptions))
-        return Listing(sources, named_paths, empty_paths, expired)
+        return Listing(sources, named_paths, empty_paths, expired, snapshot)
+
+    async def _list_files(self) -> tuple[list[tuple[NodeStatus, FileListing]], TableListing | None]:
+        """Each worker that has a table reads its log, so that a differing copy is noticed."""
+        listings = await _list_all_files(self._connection, self._paths, self._snapshot_id)
+        tables = [listing.table for _, listing in listings if listing.table]
+        if (
+            len({table.snapshot.table_id for table in tables})
+            == 1
+            < len(set(map(_get_key, tables)))
+        ):
+            snapshot_id = tables[0].snapshot.snapshot_id  # A writer may have committed meanwhile.
+            listings = await _list_all_files(self._connection, self._paths, snapshot_id)
+            tables = [listing.table for _, listing in listings if listing.table]
+        if not tables:
+            return listings, None
+        if len(set(map(_get_key, tables))) > 1 or any(listing.files for _, listing in listings):
+            raise InvalidInputError(
+                f"the workers have different tables or files at {self._paths[0]!r}; import each "
+                "table into a dataset of its own"
+            )
+        files = tuple(ListedFile(file, file.name, ()) for file in identify_data_files(tables[0]))
+        return [(node, replace(x, files=files)) for node, x in listings if x.table], tables[0]
 
     async def _hash_chunks(
         self,
@@ -173,6 +217,10 @@ class WorkerFiles:
         return await write_file(self._connection.blobs, plan, write_part)
 
 
+def _get_key(table: TableListing) -> object:
+    return table.snapshot.get_key(), table.schema.key, tuple(file.key for file in table.files)
+
+
 def _assign_workers(
     listings: Sequence[tuple[NodeStatus, FileListing]], expired_keys: frozenset[int]
 ) -> dict[ListedFile, list[NodeStatus]]:
@@ -202,10 +250,10 @@ def _batch_files(locations: Mapping[ListedFile, list[NodeStatus]]) -> Iterator[l
 
 
 async def _list_all_files(
-    connection: Connection, paths: tuple[str, ...]
+    connection: Connection, paths: tuple[str, ...], snapshot_id: int | None
 ) -> list[tuple[NodeStatus, FileListing]]:
     async def list_files(worker: NodeStatus) -> tuple[NodeStatus, FileListing]:
-        request = ListWorkerFiles(create_operation_id(), paths, worker.node_id)
+        request = ListWorkerFiles(create_operation_id(), paths, worker.node_id, snapshot_id)
         timeout = connection.retry_timeout
         return worker, await run_operation(connection.network, [worker], request, timeout)
 

@@ -420,6 +420,7 @@ class JobRunner:
                 committed_at=context.get_wall_time(),
                 weights=model_records[1].digest,
                 next_manifest=head if certificate else None,
+                snapshots=self.job.snapshots,
             )
         record = RoundRecord(
             round=manifest.round,

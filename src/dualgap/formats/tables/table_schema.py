@@ -5,7 +5,6 @@ from dataclasses import dataclass, field, replace
 from itertools import chain
 
 from dualgap.errors import InvalidInputError
-from dualgap.files.locations import find_partition_values
 from dualgap.formats.source import ReadRequest
 from dualgap.formats.tables.arrow_types import normalize_name
 from dualgap.formats.tables.kinds import ColumnKind, infer_text_kind
@@ -42,7 +41,7 @@ class TableSchema:
         has_types = request.hashing_version >= FIRST_TYPED_VERSION
         values = {
             normalize_name(key): text if has_types else strip_leading_zeros(text)
-            for key, text in find_partition_values(request.path).items()
+            for key, text in request.find_partition_values().items()
         }
         constants = {name: text for name, text in values.items() if name not in self.names}
         kinds = [*self.kinds, *(infer_text_kind([text]) for text in constants.values())]

@@ -5,7 +5,6 @@ import re
 import msgspec
 
 from dualgap.errors import InvalidInputError
-from dualgap.files.locations import find_partition_values
 from dualgap.formats.source import ReadRequest
 from dualgap.formats.tables.arrow_types import normalize_name
 from dualgap.formats.tables.table_schema import TableSchema, format_names
@@ -32,7 +31,7 @@ def resolve_event_time(schema: TableSchema, request: ReadRequest) -> EventTime |
         return msgspec.UNSET
     # Polars also writes the columns of the directories into the files, so they are no constants.
     directories = {
-        normalize_name(key): text for key, text in find_partition_values(request.path).items()
+        normalize_name(key): text for key, text in request.find_partition_values().items()
     }
     if len(names) == 1 and names[0] in directories:
         names = _list_time_directories(directories, names[0])

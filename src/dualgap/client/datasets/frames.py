@@ -1,0 +1,98 @@
+"""Imports a DataFrame or an Arrow stream through a Parquet file, which parser processes read."""
+
+import dataclasses
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from msgspec.structs import replace
+
+from dualgap.client.datasets.imports import ImportOptions, import_sources
+from dualgap.client.datasets.local_sources import LocalFiles
+from dualgap.client.datasets.sources import Listing
+from dualgap.client.session.connection import Connection
+from dualgap.errors import InvalidInputError
+from dualgap.formats.tables.cells import CONVERSION_ERRORS
+from dualgap.protocol.import_decision import ImportResult
+from dualgap.protocol.records import Partition
+from dualgap.schema.specification import FeatureSpecification, ReadOptions
+
+ROW_GROUP_ROW_COUNT = 2**17
+
+
+@contextmanager
+def save_frame(table: Any, name: str) -> Iterator[Path]:
+    """Yield a temporary file with the rows of table. Errors have name instead of its path."""
+    if not (isinstance(table, dict) or hasattr(table, "__arrow_c_stream__")):
+        raise InvalidInputError(
+            f"table has the type {type(table).__name__}; expected a DataFrame, a dict of columns, "
+            "an Arrow table or stream, or the path of a Delta Lake or Iceberg table"
+        )
+    with tempfile.TemporaryDirectory(prefix="dualgap-") as directory:
+        path = Path(directory, "table.parquet")
+        try:
+            _write_stream(_convert_to_arrow(table), path)
+        except CONVERSION_ERRORS as error:
+            raise InvalidInputError(f"{name} is invalid: {error}") from error
+        try:
+            yield path
+        except InvalidInputError as error:
+            raise type(error)(str(error).replace(str(path), name)) from None
+
+
+def _convert_to_arrow(table: Any) -> Any:
+    if hasattr(table, "iloc"):  # Its stream would omit a named index of consecutive integers.
+        return pa.Table.from_pandas(table, preserve_index=any(table.index.names))
+    if type(table).__module__.startswith("polars"):  # Parquet refuses its stream's categories.
+        return table.to_arrow()
+    return pa.table(table) if isinstance(table, dict) else table
+
+
+def _write_stream(table: Any, path: Path) -> None:
+    """Hold at most one row group and one batch."""
+    reader = pa.RecordBatchReader.from_stream(table)
+    with pq.ParquetWriter(
+        path, reader.schema, compression="none", use_dictionary=False, write_statistics=False
+    ) as writer:
+        batches, row_count = [], 0
+        for batch in reader:
+            batches.append(batch)
+            if (row_count := row_count + len(batch)) >= ROW_GROUP_ROW_COUNT:
+                writer.write_table(pa.Table.from_batches(batches), ROW_GROUP_ROW_COUNT)
+                batches, row_count = [], 0
+        if row_count:
+            writer.write_table(pa.Table.from_batches(batches))
+
+
+async def import_frame(
+    connection: Connection,
+    dataset: str,
+    path: Path,
+    name: str,
+    read_options: ReadOptions,
+    options: ImportOptions,
+) -> ImportResult:
+    """Its partition has no paths, like that of a matrix."""
+    files = LocalFiles(read_options)
+
+    async def list_sources(
+        specification: FeatureSpecification | None, _keys: frozenset[int], _: Sequence[Partition]
+    ) -> Listing:
+        specification = specification or read_options.dataset_specification
+        await files.describe_files(
+            [path], replace(read_options, dataset_specification=specification)
+        )
+        (source,) = files.create_listing(connection.blobs).sources
+        description = replace(source.description, name=name)
+        return Listing(
+            [dataclasses.replace(source, description=description, paths=(), file_keys=())]
+        )
+
+    try:
+        return await import_sources(connection, dataset, list_sources, options)
+    finally:
+        await files.close()

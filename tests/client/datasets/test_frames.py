@@ -1,0 +1,79 @@
+"""Client.import_table with rows in memory."""
+
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from dualgap import ReadOptions
+from dualgap.client.datasets import frames
+from dualgap.errors import ConflictError, InvalidInputError
+from tests.lake.support import count_stored_rows, create_rows
+
+CONVERSIONS = {
+    "arrow": lambda table: table,
+    "batch": lambda table: table.to_batches()[0],
+    "stream": lambda table: table.to_reader(7),
+    "pandas": lambda table: table.to_pandas().set_axis(range(7, 7 + 2 * len(table), 2)),
+    "pandas index": lambda table: table.to_pandas().astype({"market": "category"}).set_index("id"),
+    "polars": pl.from_arrow,
+    "polars categories": lambda table: pl.from_arrow(table).cast({"market": pl.Categorical}),
+    "dict": pa.Table.to_pydict,
+}
+
+
+@pytest.mark.parametrize("kind", CONVERSIONS)
+def test_table_has_the_rows_of_its_parquet_file(
+    shared_client, unique_name, tmp_path, monkeypatch, kind
+):
+    monkeypatch.setattr(frames, "ROW_GROUP_ROW_COUNT", 16)
+    rows, options = create_rows(0), ReadOptions(time_column="time", attribute_columns=("market",))
+    pq.write_table(rows, path := tmp_path / "rows.parquet")
+    shared_client.import_files(f"{unique_name}-file", path, options)
+    (added,) = shared_client.import_table(unique_name, CONVERSIONS[kind](rows), options).added
+    assert (added.name, added.paths) == ("table", ())
+    expected = count_stored_rows(shared_client, f"{unique_name}-file")
+    assert count_stored_rows(shared_client, unique_name) == expected
+    assert not shared_client.import_table(unique_name, rows).added
+
+
+def test_tables_follow_the_rules_of_files(shared_client, unique_name):
+    def import_rows(*arguments, **options):
+        result = shared_client.import_table(
+            unique_name, create_rows(*arguments), ReadOptions(time_column="time"), **options
+        )
+        return [(part.name, part.summary.row_count) for part in result.partitions]
+
+    assert import_rows(0) == [("table", 60)]
+    assert import_rows(100, 50, 1) == [("table", 60), ("table", 50)]
+    with pytest.raises(ConflictError, match="shares a run of rows"):
+        import_rows(10, 50)
+    assert import_rows(10, 50, name="copy", append=True, dry_run=True)[2:] == [("copy", 50)]
+    assert import_rows(200, 40, 2, window="2h") == [("table", 50), ("table", 40)]
+    assert import_rows(300, 30, replace=True) == [("table", 30)]
+
+
+def fail_after_one_batch():
+    yield create_rows(0).to_batches()[0]
+    raise ValueError("the query was cancelled")
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        ([1, 2], "table has the type list"),
+        (pd.DataFrame({"label": [0, 1], "a": [1, "x"]}), "hour-1 is invalid"),
+        (pd.DataFrame({"label": [0, None], "a": "x"}), "^hour-1, row 2: "),
+        (pd.DataFrame({"click": [0, 1], "a": "x"}), "^hour-1: no column 'label'"),
+        (create_rows(0).slice(0, 0), "^hour-1: neither this file nor another has rows"),
+        (
+            pa.RecordBatchReader.from_batches(create_rows(0).schema, fail_after_one_batch()),
+            "cancel",
+        ),
+    ],
+)
+def test_invalid_table_is_refused_under_its_name(shared_client, unique_name, table, message):
+    with pytest.raises(InvalidInputError, match=message):
+        shared_client.import_table(unique_name, table, name="hour-1")
+    assert unique_name not in shared_client.list_datasets()
