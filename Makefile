@@ -26,7 +26,7 @@ demo: .venv/installed
 	$(BIN)/dualgap demo
 
 test: .venv/installed
-	@$(MAKE) --jobs $(COMPILED) system-packages $(ETCD_35_DIRECTORY)/etcd $(BIN)/promtool lint
+	@$(MAKE) --jobs $(COMPILED) system-packages $(ETCD_35_DIRECTORY)/etcd $(BIN)/promtool $(BIN)/helm lint
 	$(PYTEST) --numprocesses $(TEST_PROCESSES) --maxprocesses 16 --ignore tests/faults
 	$(PYTEST) --numprocesses $(FAULT_TEST_PROCESSES) --maxprocesses 8 tests/faults
 
@@ -44,11 +44,12 @@ lint: .venv/installed-dev
 references: .venv/installed-dev
 	$(BIN)/python docs/write_references.py docs
 
-# The tests run etcd and the Java example, and open the dashboard in Chromium.
+# The tests run etcd, curl and the Java example, and open the dashboard in Chromium.
 system-packages:
 	@command -v etcd >/dev/null && command -v chromium >/dev/null && command -v javac >/dev/null && \
+		command -v curl >/dev/null && \
 		test -e /usr/share/java/lz4-java.jar && test -e /usr/share/java/gson.jar || \
-		($(SUDO) apt-get update -qq && $(SUDO) apt-get install -y -qq etcd-server chromium \
+		($(SUDO) apt-get update -qq && $(SUDO) apt-get install -y -qq etcd-server chromium curl \
 			default-jdk-headless liblz4-java libgoogle-gson-java)
 
 $(ETCD_35_DIRECTORY)/etcd: | system-packages
@@ -58,6 +59,14 @@ $(ETCD_35_DIRECTORY)/etcd: | system-packages
 $(BIN)/promtool: | system-packages
 	.ci/unpack-package .venv/promtool promtool
 	ln -sf ../promtool/usr/bin/promtool $@
+
+# Debian has no Helm. Without it and without micromamba, the tests of the chart are skipped.
+$(BIN)/helm: | .venv/installed
+	@if helm=$$(command -v helm); then ln -sf "$$helm" $@; \
+	elif command -v micromamba >/dev/null; then \
+		micromamba create --quiet --yes --prefix $(abspath .venv/helm) --channel conda-forge kubernetes-helm && \
+		ln -sf ../helm/bin/helm $@; \
+	else echo "install helm or micromamba to test the Helm chart"; fi
 
 .venv/installed: pyproject.toml
 	$(PYTHON) -m venv .venv

@@ -110,6 +110,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 |---|---|---|
 | [client.md](client.md) | Failover, start-up and the estimators | Current, except for the audit: audit-at-scale.md |
 | [local-cluster.md](local-cluster.md) | The launcher of a local cluster | Current |
+| [containers.md](containers.md) | The image, its CPU target, and the Helm chart | Current |
 | [container-limits.md](container-limits.md) | CPU quotas, a read-only kernel cache and fixed ports | Current |
 | [monitoring.md](monitoring.md) | The read path, metrics and the dashboard | Current |
 | [serving.md](serving.md) | `dualgap serve`, the Java scorer and ONNX | Current |
