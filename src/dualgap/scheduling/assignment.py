@@ -162,12 +162,13 @@ class BlockAssignment:
         self._is_active[ids], self._targets[ids] = False, NO_WORKER
         self._set_owners(ids, NO_WORKER)
 
-    def update_targets(self, shares: Mapping[str, float]) -> None:
+    def update_targets(self, shares: Mapping[str, float], has_idle_workers: bool = False) -> None:
         """Give every block an owner as soon as possible, and only then balance the workers.
 
-        An owner that shares omits keeps its blocks, and one with a share of 0 loses them.
+        An owner that shares omits keeps its blocks, and one with a share of 0 loses them. With
+        has_idle_workers, no worker keeps a longer queue of unowned blocks than the others.
         """
-        weights = self._get_weights(shares)
+        weights, tolerance = self._get_weights(shares), BALANCE_TOLERANCE
         if self._find_unowned().any():
             ids = np.flatnonzero(self._find_unowned() & (self._loaders == NO_WORKER))
             workers = self._find_retaining_workers(ids)
@@ -175,9 +176,11 @@ class BlockAssignment:
             self._targets[ids[is_retained]] = workers[is_retained]
             is_selected = np.zeros_like(self._is_active)
             is_selected[ids[~is_retained]] = True
+            if has_idle_workers and self._loaders.any():
+                tolerance = 0.0
         else:
             is_selected = (self._get_weights(dict.fromkeys(shares, 1.0)) > 0)[self._owners]
-        self._balance_targets(is_selected, weights, BALANCE_TOLERANCE)
+        self._balance_targets(is_selected, weights, tolerance)
 
     def divide_blocks(
         self,

@@ -182,6 +182,36 @@ def test_rows_of_killed_workers_miss_one_pass(experiment, count):
     experiment.run_during_job(kill_workers)
 
 
+def test_slow_loader_does_not_delay_the_pass_after_a_quarter_was_killed(experiment, monkeypatch):
+    """As at the target size, each survivor loads many batches of 2 s. One needs 12 s for each."""
+
+    def delay_load(source, target, name):
+        return (name == "LoadBlocksReply") * (12.0 if source == "worker-7" else 2.0)
+
+    async def kill_workers():
+        monkeypatch.setattr("dualgap.scheduling.assignment.MIN_BATCH_BYTES", 1)
+        monkeypatch.setattr("dualgap.scheduling.assignment.MAX_BATCH_BYTES", 1)
+        experiment.cluster.bus.rules.append(delay_load)
+        round_number = await experiment.wait_for_attempt()
+        for machine in experiment.cluster.list_machines("worker")[:2]:
+            machine.begin_outage(loses_power=False)
+        start_time = experiment.cluster.scheduler.time
+        await experiment.wait_for_attempt()
+        assert experiment.cluster.scheduler.time - start_time < 25
+        await experiment.wait_for_rounds(1)
+        assert experiment.block_counts[round_number + 1].total() == BLOCK_COUNT
+        experiment.cluster.bus.rules.clear()
+
+    def create_pool(pool, *arguments):
+        initialize(pool, *arguments)
+        pool._cost = 7 * WORKER_COUNT / SECONDS_PER_COST
+        pool._timing.get_deadline_seconds = lambda: 60.0
+
+    initialize = WorkerPool.__init__
+    monkeypatch.setattr(WorkerPool, "__init__", create_pool)
+    experiment.run_during_job(kill_workers)
+
+
 def test_blocks_of_killed_workers_go_to_those_that_have_finished_their_pass(monkeypatch):
     async def kill_workers():
         round_number = await experiment.wait_for_attempt()

@@ -14,13 +14,15 @@ from dualgap.training.messages import LoadBlocks
 
 # These end a load that no quorum of faster loads exposes as late.
 LOAD_TIMEOUT_DEADLINES, MIN_LOAD_BYTES_PER_SECOND = 8, 1e6
+# A batch that is overdue gets at most this long after a quorum has become idle.
+MAX_IDLE_SECONDS = 2.0
 
 
 class BlockLoader:
     """on_batch receives the worker id and the error, if any, once the scheduler has the result.
 
     full_workers has the time at which each worker refused even one block. late_ids are the workers
-    whose unowned blocks others may take.
+    whose unowned blocks others may take. has_idle_quorum means that few workers are still loading.
     """
 
     def __init__(
@@ -35,6 +37,7 @@ class BlockLoader:
         self.tasks: dict[str, asyncio.Task[None]] = {}
         self.full_workers: dict[str, float] = {}
         self.late_ids: set[str] = set()
+        self.has_idle_quorum = False
         self._term, self._table, self._scheduler, self._timing = term, table, scheduler, timing
         self._create_request, self._on_batch = create_request, on_batch
         self._throughput = term.worker_history.throughput
@@ -62,16 +65,18 @@ class BlockLoader:
             if task.done():
                 task.result()
         time, late_count = self._term.membership.time, len(self.late_ids)
-        if worker_count - len(self.tasks) < count_quorum(worker_count):
+        self.has_idle_quorum = worker_count - len(self.tasks) >= count_quorum(worker_count)
+        if not self.has_idle_quorum:
             self._loading_time = time
         elif self.tasks:
             seconds_per_byte, timing = self._throughput.estimate_load_seconds(1), self._timing
             min_seconds = max(timing.get_stall_seconds(), timing.get_round_seconds() / 4)
+            idle_time = self._loading_time + min(min_seconds, MAX_IDLE_SECONDS)
             for worker_id in self._scheduler.list_loaders(of_unowned_blocks=True):
                 start_time, byte_count = self._batches.get(worker_id, (time, 0))
                 # A larger batch consists of blocks that the worker has retained.
                 seconds = min_seconds + 2 * seconds_per_byte * min(byte_count, MAX_BATCH_BYTES)
-                if time > max(self._loading_time, start_time) + seconds:
+                if time > max(idle_time, start_time + seconds):
                     self.late_ids.add(worker_id)
                     self._scheduler.abandon_load(worker_id)
         return len(self.late_ids) > late_count

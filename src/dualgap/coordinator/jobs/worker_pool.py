@@ -432,7 +432,7 @@ class WorkerPool:
                 busy_ids = self.scheduler.owned_blocks.keys() | loader.tasks
                 shares = _prefer_workers(shares, busy_ids.__contains__)
         if any(shares.values()):
-            self.scheduler.update_targets(shares)
+            self.scheduler.update_targets(shares, loader.has_idle_quorum)
 
     def _create_load(self, worker_id: str, block_ids: list[int]) -> LoadBlocks:
         """An owner's next commit replaces its duals, so only those of unowned blocks are read."""
