@@ -14,7 +14,7 @@ RUN apt-get update && apt-get install --yes --no-install-recommends python3-venv
 COPY pyproject.toml README.md LICENSE /source/
 COPY src /source/src
 COPY deploy/compile-kernels /source/
-ARG EXTRAS=onnx
+ARG EXTRAS=delta,iceberg,onnx
 RUN python3 -m venv /opt/dualgap && pip install --no-cache-dir "/source[$EXTRAS]"
 RUN /source/compile-kernels
 

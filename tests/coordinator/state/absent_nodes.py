@@ -18,7 +18,7 @@ SHORT_EXPIRY = {
 
 @pytest.fixture
 def simulation(monkeypatch, tmp_path):
-    create_context = functools.partial(NodeContext, import_directory=tmp_path)
+    create_context = functools.partial(NodeContext, import_directory=str(tmp_path))
     monkeypatch.setattr(simulated_cluster, "NodeContext", create_context)
     return Simulation(
         Scenario(0, server_count=4, activities=(), read_seconds=50.0, constants=SHORT_EXPIRY)
