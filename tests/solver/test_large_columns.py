@@ -1,4 +1,4 @@
-"""Columns with millions of rows per worker, which no dictionary lists, such as an hour of day.
+"""Columns with millions of rows per worker, such as an hour of day.
 
 Their rho_j is a tiny fraction of H_j, so a slope that the workers do not cancel moves them far.
 """
@@ -12,7 +12,7 @@ from scipy import sparse
 from benchmarks.in_process import InProcessJob
 from dualgap.model.objective import Objective
 from dualgap.rows.matrices import create_rows
-from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, assemble_dictionary
 from dualgap.rows.summary import merge_summaries, summarize_rows
 from dualgap.solver.local.block_table import pack_rows
 from dualgap.solver.method.frequent_columns import decode_singles
@@ -30,14 +30,14 @@ def create_block(partition):
     return create_rows(matrix, 1.0 * labels, np.full(BLOCK_ROW_COUNT, ROW_WEIGHTS[partition]))
 
 
-def create_job(partitions, previous):
+def create_job(partitions, previous, dictionary=EMPTY_DICTIONARY):
     """A partition has COPY_COUNT copies of one block on each worker."""
     blocks, packed_blocks, summaries = {}, {}, []
     for partition in partitions:
         rows, count = create_block(partition), WORKER_COUNT * COPY_COUNT
         keys = range(partition * count, (partition + 1) * count)
         blocks |= dict.fromkeys(keys, rows)
-        packed_blocks |= dict.fromkeys(keys, pack_rows(rows, EMPTY_DICTIONARY))
+        packed_blocks |= dict.fromkeys(keys, pack_rows(rows, dictionary))
         summaries += count * [summarize_rows(rows)]
     summary = merge_summaries(summaries)
     objective = Objective("logistic", 0.0, 10 / summary.weight_sum, True)
@@ -47,10 +47,12 @@ def create_job(partitions, previous):
     return InProcessJob(problem, blocks, assignment, previous, 1, 2, packed_blocks)
 
 
-def test_refresh_cancels_the_slope_of_a_column_whose_sum_is_too_large_for_exact_float32():
-    cold = create_job(range(4), None)
+@pytest.mark.parametrize("coded_features", [[], [0, 1]], ids=["shared", "private"])
+def test_refresh_cancels_the_slope_of_a_column_despite_float32_sums(coded_features):
+    dictionary = assemble_dictionary([], [], coded_features)
+    cold = create_job(range(4), None, dictionary)
     assert list(cold.run_rounds(10))[-1].is_certified
-    job = create_job(range(1, 5), cold)
+    job = create_job(range(1, 5), cold, dictionary)
     job.run_round()
     starting_sum = job.head.state.sparse_summary.max_magnitude
     reports = job.run_round().reports

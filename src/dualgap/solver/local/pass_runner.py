@@ -58,6 +58,8 @@ _MAX_MERGED_CALL_COUNT, _LATE_TILE_COUNT = 4, 16
 _MAX_SHUFFLED_TILE_COUNT = 2**17
 # The clock is read between calls, so a call of long rows has fewer. This many take about 30 ms.
 _MAX_CALL_NONZERO_COUNT = 2**21
+# A thread rebases its offsets after this many rows, and at least two for each private record.
+_MIN_REBASE_ROW_COUNT = 2**16
 
 
 class PassRows(NamedTuple):
@@ -102,7 +104,7 @@ class PassRunner:
         self._states = threads.map_items(self._create_state, [thread_count] * thread_count)
         self._chunks: dict[tuple[int, bool], tuple[Chunk, Chunk]] = {}
         self._private_progress = [0.0] * thread_count
-        self._visit_counts = [0] * thread_count
+        self._visit_counts, self._rebase_counts = [0] * thread_count, [0] * thread_count
         self.progress = 0.0
 
     def visit_rows(self, clock: Clock) -> int:
@@ -153,6 +155,7 @@ class PassRunner:
 
     def _run_pass(self, visits: Visits, row_count: int, clock: Clock) -> int:
         is_first_visit, thread_count = self.progress == 0, len(self._states)
+        rebase_interval = max(_MIN_REBASE_ROW_COUNT, 2 * len(self._records.private))
         is_shuffled = row_count < _MIN_UNSHUFFLED_ROW_COUNT or len(visits.masks) > 0
 
         def list_calls() -> Iterator[Call]:
@@ -172,6 +175,8 @@ class PassRunner:
                     return
 
         def visit_part(thread: int, call: Call) -> int:
+            if self._visit_counts[thread] >= self._rebase_counts[thread] + rebase_interval:
+                self._rebase_offsets(thread)
             increase = thread_count * call.progress.shared_increase
             progress = Progress(*call.progress[:2], self._private_progress[thread], increase)
             self._private_progress[thread] += increase
@@ -183,6 +188,18 @@ class PassRunner:
         call_size = max(1, min(int(call_size), self._max_call_size))
         with closing(self._shuffle_visits(visits, call_size)) as parts:
             return sum(self._threads.deal_items(visit_part, list_calls(), thread_count))
+
+    def _rebase_offsets(self, thread: int) -> None:
+        """Move the thread's progress into its offsets, which leaves its local model unchanged.
+
+        The offset of a frequent feature cancels its slope, which can be 100 times the change of its
+        weight. Rounding millions of steps to a float32 of that size would bias their sum.
+        """
+        state, progress = self._states[thread], self._private_progress[thread]
+        state.private["offset"] += progress * state.private["slope"]
+        state.dense_offsets[:] += progress * self._model.slopes
+        self._private_progress[thread] = 0.0
+        self._rebase_counts[thread] = self._visit_counts[thread]
 
     def _shuffle_visits(self, visits: Visits, call_size: int) -> Generator[Visits, None, None]:
         with closing(list_windows(self._rows.blocks, visits.tiles, self._generator)) as windows:
