@@ -74,7 +74,8 @@ def encode_duals(duals: DualArray, parent: DualParent, threads: Threads) -> tupl
         if parent.is_member[batch[0].start]:
             old_values = np.asarray(concatenate_duals([parent.values[rows]]))
             values = np.subtract(values, old_values, out=old_values)
-        payloads = encode_ranges(values, np.array(starts) - starts[0])
+        bounds = np.array(starts) - starts[0]
+        payloads = encode_ranges(values, bounds[:-1], bounds[1:])
         return [(payload, compute_digest(payload)) for payload in payloads]
 
     def get_batch_key(part: slice) -> tuple[bool, int]:

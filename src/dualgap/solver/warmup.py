@@ -12,7 +12,6 @@ from dualgap.solver.exchange.feature_sets import compare_sets, create_feature_se
 from dualgap.solver.exchange.model_source import host_state
 from dualgap.solver.exchange.narrow_integers import narrow_integers
 from dualgap.solver.exchange.set_cache import AnnouncedSet, create_numbering
-from dualgap.solver.kernels.codecs import encode_ranges
 from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 from dualgap.solver.local.batches import create_batch, create_row_settings
@@ -60,7 +59,7 @@ def load_block_kernels() -> None:
     pass_rows = PassRows(selection, [block], create_table([block], selection, Targets(())))
     repair, generator = IntegerRepair(0, (0,), (0.0,)), np.random.default_rng(0)
     choose_dual_changes(problem, repair, pass_rows, np.zeros(2, np.int64), generator)
-    encode_ranges(np.zeros(1, np.int64), np.arange(2))
+    space.collect_weights(lambda store_part: [store_part(space.slot_ranks[:1], np.full(1, 0.1))])
     _load_set_kernels()
 
 

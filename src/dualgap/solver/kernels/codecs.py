@@ -31,13 +31,12 @@ def encode_integers(values: Integers) -> bytes:
     return _COUNT.pack(len(values)) + compress_bytes(output[:size])
 
 
-def encode_ranges(values: Integers, bounds: Integers) -> list[bytes]:
-    """Return encode_integers of each range between bounds. This waits for the GIL less often."""
-    output = np.empty(2 * len(bounds) + _MAX_VARINT_SIZE * len(values), np.uint8)
-    offsets = _write_ranges(output, np.require(values, np.int64, ["C", "W"]), bounds).tolist()
+def encode_ranges(values: Integers, starts: Integers, stops: Integers) -> list[bytes]:
+    """Return encode_integers of each range. This waits for the GIL less often."""
+    output, offsets = _write_ranges(np.require(values, np.int64, ["C", "W"]), starts, stops)
     return [
-        _COUNT.pack(count) + compress_bytes(output[start:stop])
-        for count, (start, stop) in zip(np.diff(bounds).tolist(), pairwise(offsets), strict=True)
+        _COUNT.pack(count) + compress_bytes(output[slice(*bounds)])
+        for count, bounds in zip((stops - starts).tolist(), pairwise(offsets), strict=True)
     ]
 
 
@@ -59,7 +58,10 @@ def count_integers(buffer: Buffer) -> int:
 
 def encode_indices(indices: Indices) -> bytes:
     """Encode ascending indices by their differences."""
-    return encode_integers(_subtract_neighbors(np.require(indices, np.uint32, ["C", "W"])))
+    if not len(indices):
+        return _EMPTY_SEQUENCE
+    content = _write_differences(np.require(indices, np.uint32, ["C", "W"]))
+    return _COUNT.pack(len(indices)) + compress_bytes(content)
 
 
 def decode_indices(buffer: Buffer) -> Indices:
@@ -67,13 +69,13 @@ def decode_indices(buffer: Buffer) -> Indices:
 
 
 @compile_kernel()
-def _subtract_neighbors(values: Indices) -> Integers:
+def _write_differences(values: Indices) -> Bytes:
     differences = np.empty(len(values), np.int64)
-    if len(values):
-        differences[0] = values[0]
+    differences[0] = values[0]
     for index in range(1, len(values)):
         differences[index] = np.int64(values[index]) - np.int64(values[index - 1])
-    return differences
+    output = np.empty(2 + _MAX_VARINT_SIZE * len(values), np.uint8)
+    return output[: _write_integers(output, differences)]
 
 
 @compile_kernel()
@@ -145,13 +147,14 @@ def _write_integers(output: Bytes, values: Integers) -> int:
 
 
 @compile_kernel()
-def _write_ranges(output: Bytes, values: Integers, bounds: Integers) -> Integers:
-    """Write consecutive integer sequences, and return their offsets."""
-    offsets = np.zeros(len(bounds), np.int64)
-    for index in range(len(bounds) - 1):
-        size = _write_integers(output[offsets[index] :], values[bounds[index] : bounds[index + 1]])
+def _write_ranges(values: Integers, starts: Integers, stops: Integers) -> tuple[Bytes, Integers]:
+    """Return consecutive integer sequences, and their offsets. The ranges do not overlap."""
+    output = np.empty(2 * len(starts) + _MAX_VARINT_SIZE * len(values), np.uint8)
+    offsets = np.zeros(len(starts) + 1, np.int64)
+    for index in range(len(starts)):
+        size = _write_integers(output[offsets[index] :], values[starts[index] : stops[index]])
         offsets[index + 1] = offsets[index] + size
-    return offsets
+    return output, offsets
 
 
 @compile_kernel()

@@ -14,6 +14,7 @@ from dualgap.solver.kernels.codecs import (
     decode_integers,
     encode_indices,
     encode_integers,
+    encode_ranges,
 )
 
 MISSING = np.uint32(2**32 - 1)
@@ -45,15 +46,20 @@ def decode_tables(buffer: Buffer) -> list[LimbTable]:
     ]
 
 
-def gather_table(
-    source: Integers, first_limb: int, limb_count: int, numbers: Indices, indices: Indices
-) -> LimbTable:
-    """Give each index the row of source with its number. Omit zero rows and MISSING indices."""
-    if len(numbers) != len(indices):
-        raise ValueError(f"got {len(numbers)} numbers for {len(indices)} indices")
-    selected, limbs = np.empty_like(indices), np.empty((limb_count, len(indices)), np.int64)
-    count = _gather_rows(source, first_limb, numbers, indices, selected, limbs)
-    return LimbTable(selected[:count], list(limbs[:, :count]))
+def encode_rows(*sources: tuple[Indices, Indices, Integers]) -> bytes:
+    """Like encode_tables. A source has indices, their row numbers, and the rows of limbs.
+
+    Zero rows are omitted.
+    """
+    parts = []
+    for indices, numbers, rows in sources:
+        if len(numbers) != len(indices):
+            raise ValueError(f"got {len(numbers)} row numbers for {len(indices)} indices")
+        if len(indices):
+            parts.append(encode_ranges(*_gather_columns(indices, numbers, rows)))
+        else:
+            parts.append([encode_integers(rows[:0, 0])] * (1 + rows.shape[1]))
+    return msgspec.msgpack.encode(parts)
 
 
 def merge_indices(tables: Sequence[LimbTable]) -> Indices:
@@ -185,22 +191,21 @@ def find_ranks(indices: Indices, known: Indices) -> Indices:
 
 
 @compile_kernel()
-def _gather_rows(
-    source: Integers,
-    first_limb: int,
-    numbers: Indices,
-    indices: Indices,
-    selected: Indices,
-    limbs: Integers,
-) -> int:
-    count = np.uint64(0)
-    for index in range(len(numbers)):
-        upcoming = numbers[min(index + _LOOKAHEAD, len(numbers) - 1)]
-        prefetch_element(source, source.shape[1] * np.int64(upcoming))
+def _gather_columns(
+    indices: Indices, numbers: Indices, rows: Integers
+) -> tuple[Integers, Integers, Integers]:
+    """Return the differences of the indices and each limb in one array, with starts and stops."""
+    length, limb_count = len(indices), rows.shape[1]
+    columns, count, previous = np.empty((1 + limb_count, length), np.int64), np.uint64(0), 0
+    for item in range(length):
+        upcoming = numbers[np.uint64(min(item + _LOOKAHEAD, length - 1))]
+        prefetch_element(rows, limb_count * np.int64(upcoming))
         union = 0
-        for limb in range(len(limbs)):
-            limbs[limb, count] = value = source[numbers[index], np.uint64(first_limb + limb)]
+        for limb in range(limb_count):
+            columns[1 + limb, count] = value = rows[numbers[item], limb]
             union |= value
-        selected[count] = indices[index]
-        count += np.uint64((union != 0) & (indices[index] != MISSING))
-    return int(count)
+        columns[0, count] = indices[item] - previous
+        previous = indices[item] + 0 if union else previous
+        count += np.uint64(union != 0)
+    starts = np.arange(1 + limb_count) * length
+    return columns.reshape(-1), starts, starts + np.int64(count)

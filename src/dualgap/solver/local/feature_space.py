@@ -11,8 +11,10 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.rows.packed.dictionary import Dictionary
+from dualgap.runtime.intrinsics import prefetch_element
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import (
+    Bytes,
     Flags,
     Floats,
     Indices,
@@ -54,6 +56,7 @@ from dualgap.solver.local.numbering import (
     map_ranges,
     prefetch_word,
     replace_by_ranks,
+    sort_features,
 )
 from dualgap.solver.local.ranked_copies import create_ranked_copies, unmap_blocks
 
@@ -76,6 +79,18 @@ class Locations(NamedTuple):
     special_indices: Integers
     private_numbers: Indices
     slots: Indices
+
+
+class SpecialFeatures(NamedTuple):
+    """bits is 1 at the rank of each feature that has a private number or a slot.
+
+    private_numbers has that of each rank in private, and then 0.
+    """
+
+    bits: Bytes = np.zeros(1, np.uint8)
+    private: Numbering = EMPTY_NUMBERING
+    private_numbers: Indices = np.zeros(1, np.uint32)
+    slots: Numbering = EMPTY_NUMBERING
 
 
 class ScanWeights(NamedTuple):
@@ -108,8 +123,7 @@ class FeatureSpace:
         # The private number 0 is padding. It has no feature, and so the spare rank and slot.
         self.private_features: Indices = np.full(1, TARGET_MASK + 1, np.uint32)
         self.private_ranks = self.private_slots = np.zeros(1, np.uint32)
-        self._private_numbering, self._private_numbers = EMPTY_NUMBERING, np.zeros(1, np.uint32)
-        self.slot_ranks, self._special_bits = np.zeros(0, np.uint32), np.zeros(1, np.uint8)
+        self.slot_ranks, self.special_features = np.zeros(0, np.uint32), SpecialFeatures()
         self._tile_counts = np.zeros(1, np.uint32)
         self._targets = Targets(self.dense_features)
         self._spread_targets: dict[int, Targets] = {}
@@ -155,13 +169,13 @@ class FeatureSpace:
         self.slot_ranks = find_feature_ranks(self.numbering, slot_features)
         self.private_ranks = find_feature_ranks(self.numbering, self.private_features)
         self.private_slots = find_feature_ranks(self.slots, self.private_features)
-        self._private_numbering = create_hash_table(np.sort(features))
-        self._private_numbers = np.append(features.argsort() + 1, 0).astype(np.uint32)
         special = np.append(self.private_ranks, self.slot_ranks)
-        self._special_bits = allocate_aligned(
-            (self.numbering.feature_count // 8 + 1,), np.dtype(np.uint8)
-        )
-        np.bitwise_or.at(self._special_bits, special >> 3, (1 << (special & 7)).astype(np.uint8))
+        bits = allocate_aligned((self.numbering.feature_count // 8 + 1,), np.dtype(np.uint8))
+        _set_rank_bits(bits, special)
+        private = create_hash_table(sort_features(features))
+        numbers = np.zeros(len(features) + 1, np.uint32)
+        numbers[find_feature_ranks(private, features)] = np.arange(1, len(numbers))
+        self.special_features = SpecialFeatures(bits, private, numbers, self.slots)
         self.generation += 1
         self._uncounted |= self._unnumbered
         self._unnumbered.clear()
@@ -218,10 +232,9 @@ class FeatureSpace:
         ranks = find_feature_ranks(self.numbering, features)
         indices = np.flatnonzero(ranks < self.numbering.feature_count).astype(np.uint32)
         ranks = ranks.take(indices)
-        special = np.flatnonzero(self._special_bits.take(ranks >> 3) >> (ranks & 7) & 1)
-        features = features.take(indices[special])
-        numbers = self._private_numbers[find_feature_ranks(self._private_numbering, features)]
-        return indices, Locations(ranks, special, numbers, find_feature_ranks(self.slots, features))
+        special = find_special_indices(self.special_features, ranks)
+        states = locate_special_features(self.special_features, features.take(indices[special]))
+        return indices, Locations(ranks, special, *states)
 
     def collect_weights(self, visit_parts: Callable[[StoreWeights], list[bool]]) -> ScanWeights:
         """visit_parts returns the results of its argument for some ranks and their weights.
@@ -230,6 +243,8 @@ class FeatureSpace:
         """
 
         def store_part(ranks: Indices | slice, values: Floats) -> bool:
+            if not isinstance(ranks, slice):
+                return _scatter_weights(weights, ranks, values)
             with np.errstate(over="ignore"):
                 weights[ranks] = stored = values.astype(weights.dtype, copy=False)
             return stored is values or bool((stored == values).all())
@@ -282,6 +297,43 @@ class FeatureSpace:
         selection = [BlockSelection(key) for key in self.blocks if key in keys]
         blocks = [self.blocks[item.key] for item in selection]
         return TableRows(create_table(blocks, selection, self._targets), blocks, selection)
+
+
+@compile_kernel(_nrt=False)
+def _set_rank_bits(bits: Bytes, ranks: Indices) -> None:
+    for rank in ranks:
+        bits[rank >> 3] |= 1 << (rank & 7)
+
+
+@compile_kernel()
+def find_special_indices(special: SpecialFeatures, ranks: Indices) -> Integers:
+    indices, count = np.empty(len(ranks), np.int64), 0
+    for index in range(len(ranks)):
+        if special.bits[np.uint64(ranks[index] >> 3)] >> (ranks[index] & 7) & 1:
+            indices[count], count = index, count + 1
+    return indices[:count].copy()
+
+
+@compile_kernel()
+def locate_special_features(special: SpecialFeatures, features: Indices) -> tuple[Indices, Indices]:
+    """Return their private numbers and their slots."""
+    numbers, slots = features.copy(), features.copy()
+    replace_by_ranks(special.private, numbers, len(features))
+    replace_by_ranks(special.slots, slots, len(features))
+    for index in range(len(numbers)):
+        numbers[index] = special.private_numbers[numbers[index]]
+    return numbers, slots
+
+
+@compile_kernel(_nrt=False)
+def _scatter_weights(weights: Floats | Singles, ranks: Indices, values: Floats) -> bool:
+    """Return whether weights holds each of values exactly."""
+    is_exact = True
+    for index in range(len(ranks)):
+        prefetch_element(weights, ranks[np.uint64(min(index + LOOKAHEAD, len(ranks) - 1))])
+        weights[ranks[index]] = values[index]
+        is_exact &= weights[ranks[index]] == values[index]
+    return is_exact
 
 
 @compile_kernel(_nrt=False)

@@ -34,6 +34,7 @@ _BITS_BATCH_SIZE, _WRITE_LOOKAHEAD = 2048, 16
 _MIN_BITMAP_DENSITY = 1 / 128
 # A thread takes this many words of a bitmap, or features of a hash table, at a time.
 _RANGE_LENGTH = 2**15
+_RADIX_BITS = 11
 _LOW_MASK, _MULTIPLIER = 2**32 - 1, np.uint64(0x9E3779B97F4A7C15)
 Result = TypeVar("Result")
 
@@ -87,8 +88,8 @@ class NumberingBuilder:
 
     def create_numbering(self) -> Numbering:
         if (words := self._words) is None:
-            features = np.sort(np.concatenate(self._lists))
-            return create_hash_table(features[np.diff(features, prepend=-1) != 0])
+            features = np.concatenate(self._lists, dtype=np.uint32, casting="unsafe")
+            return create_hash_table(sort_features(features))
         parts = np.split(words, range(_RANGE_LENGTH, len(words), _RANGE_LENGTH))
         ranks = np.cumsum([0, *self._threads.map_items(lambda part: _add_ranks(part, 0), parts)])
         pairs = list(zip(parts, ranks.tolist(), strict=False))
@@ -208,6 +209,27 @@ def create_hash_table(features: Indices) -> Numbering:
     table = Numbering(words, len(features), 64 - bit_count, features)
     _insert_features(table)
     return table
+
+
+@compile_kernel()
+def sort_features(features: Indices) -> Indices:
+    """Return the distinct ones, ascending. np.sort takes five times as long as this radix sort."""
+    source, target, mask = features.copy(), np.empty_like(features), 2**_RADIX_BITS - 1
+    for shift in range(0, 32, _RADIX_BITS):
+        offsets = np.zeros(mask + 2, np.uint32)
+        for feature in source:
+            offsets[np.uint64((feature >> shift & mask) + 1)] += 1
+        for digit in range(mask):
+            offsets[digit + 1] += offsets[digit]
+        for feature in source:
+            index = offsets[np.uint64(feature >> shift & mask)]
+            target[index], offsets[np.uint64(feature >> shift & mask)] = feature, index + 1
+        source, target = target, source
+    count, previous = 0, -1
+    for feature in source:
+        target[np.uint64(count)] = feature
+        count, previous = count + (feature != previous), feature + 0
+    return target[:count].copy()
 
 
 @compile_kernel()

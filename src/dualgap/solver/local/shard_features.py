@@ -6,20 +6,27 @@ from functools import partial
 import numpy as np
 
 from dualgap.model.shard_layout import ShardLayout
-from dualgap.runtime.intrinsics import count_ones, count_trailing_zeros
+from dualgap.runtime.intrinsics import count_ones, count_trailing_zeros, prefetch_element
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.exchange.feature_sets import create_feature_set
 from dualgap.solver.exchange.narrow_integers import NarrowIntegers
 from dualgap.solver.kernels.arrays import Indices, Integers
-from dualgap.solver.kernels.limb_tables import encode_tables, find_ranks, gather_table
+from dualgap.solver.kernels.limb_tables import encode_rows
 from dualgap.solver.kernels.threads import Result
-from dualgap.solver.local.feature_space import FeatureSpace, Locations
+from dualgap.solver.local.feature_space import (
+    FeatureSpace,
+    Locations,
+    SpecialFeatures,
+    find_special_indices,
+    locate_special_features,
+)
 from dualgap.solver.local.numbering import Numbering
 from dualgap.solver.local.scans import Limbs
 
 # A shard's Python code holds the GIL for as long as its kernels take for this many features. With
 # more threads than such parts, passing the GIL tripled the time.
-_MIN_THREAD_FEATURE_COUNT = 2**13
+_MIN_THREAD_FEATURE_COUNT = 2**12
+_STRIPE_LOOKAHEAD, _BIT_GROUP_SIZE = 4, 4
 # Returns the ascending positions of a numbering's features in a shard, and their ranks.
 ListShard = Callable[[int], tuple[Indices, Indices]]
 
@@ -30,17 +37,15 @@ class ShardFeatures:
     A stripe is one run of ranks. valued_slots has those of the features with values other than 1.
     """
 
-    def __init__(self, space: FeatureSpace, layout: ShardLayout, shard: int, *lists: ListShard):
-        """lists are those of the numbering, of the slots and of the private features."""
-        (positions, ranks), (valued, self.valued_slots), (private, _) = (f(shard) for f in lists)
-        self.valued_indices = find_ranks(valued, positions) if len(valued) else valued
+    def __init__(
+        self, space: FeatureSpace, layout: ShardLayout, shard: int, list_shard: ListShard
+    ) -> None:
+        positions, ranks = list_shard(shard)
+        arguments = positions, ranks, space.special_features, *layout, shard
+        self._runs, self._locations, self.valued_indices, self.valued_slots = _index_shard(
+            *arguments
+        )
         self.features = create_feature_set(positions, self.valued_indices)
-        self._runs = _find_runs(ranks)
-        special = np.sort(np.append(valued, private))
-        special = special[np.diff(special, prepend=-1) != 0]
-        found, locations = space.locate_features(layout.find_features(shard, special))
-        indices = positions.searchsorted(special[found[locations.special_indices]])
-        self._locations = locations._replace(ranks=ranks[:0].copy(), special_indices=indices)
 
     def list_ranks(self) -> Indices:
         return _expand_runs(*self._runs)
@@ -96,20 +101,16 @@ def map_shards(
 
 
 def divide_features(space: FeatureSpace, layout: ShardLayout) -> list[ShardFeatures]:
-    lists = [divide_numbering(numbering, layout) for numbering in space.numberings]
-    lists.append(_divide_list(np.sort(space.private_features[1:]), layout))
-    return map_shards(space, layout, lambda shard: ShardFeatures(space, layout, shard, *lists))
+    list_shard = divide_numbering(space.numbering, layout)
+    return map_shards(space, layout, lambda shard: ShardFeatures(space, layout, shard, list_shard))
 
 
 def encode_statistics(space: FeatureSpace, limbs: Limbs, layout: ShardLayout) -> list[bytes]:
     """Return an update for the StatisticsSum of each shard. limbs includes the private ones."""
 
     def encode_update(shard: int) -> bytes:
-        tables = []
-        for list_shard, sums in zip(lists, limbs, strict=True):
-            positions, ranks = list_shard(shard)
-            tables.append(gather_table(sums, 0, sums.shape[1], ranks, positions))
-        return encode_tables(*tables)
+        pairs = zip(lists, limbs, strict=True)
+        return encode_rows(*((*list_shard(shard), sums) for list_shard, sums in pairs))
 
     lists = [divide_numbering(numbering, layout) for numbering in space.numberings]
     return map_shards(space, layout, encode_update)
@@ -123,27 +124,30 @@ def divide_numbering(numbering: Numbering, layout: ShardLayout) -> ListShard:
 
 def _divide_list(features: Indices, layout: ShardLayout) -> ListShard:
     def list_shard(shard: int) -> tuple[Indices, Indices]:
-        own_ranks = ranks[offsets[shard] : offsets[shard + 1]]
-        return layout.find_positions(features.take(own_ranks)), own_ranks
+        part = slice(offsets[shard], offsets[shard + 1])
+        return positions[part], ranks[part]
 
-    ranks, offsets = _group_ranks(features, *layout)
+    positions, ranks, offsets = _group_ranks(features, *layout)
     return list_shard
 
 
 @compile_kernel()
-def _group_ranks(features: Indices, shard_count: int, stripe_bits: int) -> tuple[Indices, Integers]:
-    """Return the indices of features by shard, and each shard's offset."""
+def _group_ranks(
+    features: Indices, shard_count: int, stripe_bits: int
+) -> tuple[Indices, Indices, Integers]:
+    """Return the positions and the indices of features by shard, and each shard's offset."""
     divisor, offsets = np.uint32(shard_count), np.zeros(shard_count + 2, np.int64)
     for feature in features:
         offsets[np.uint32(feature >> stripe_bits) % divisor + 2] += 1
     for shard in range(shard_count):
         offsets[shard + 2] += offsets[shard + 1]
-    ranks = np.empty_like(features)
+    positions, ranks = np.empty_like(features), np.empty_like(features)
     for rank in range(len(features)):
-        index = np.uint32(features[rank] >> stripe_bits) % divisor + 1
-        ranks[offsets[index]] = rank
-        offsets[index] += 1
-    return ranks, offsets
+        stripe, low_bits = np.uint32(features[rank] >> stripe_bits), (1 << stripe_bits) - 1
+        index = offsets[stripe % divisor + 1]
+        positions[index] = stripe // divisor << stripe_bits | features[rank] & low_bits
+        ranks[index], offsets[stripe % divisor + 1] = rank, index + 1
+    return positions, ranks, offsets
 
 
 @compile_inline_kernel
@@ -163,26 +167,62 @@ def _list_stripes(
     for start in starts:
         count += _count_smaller_features(words, start + length)
         count -= _count_smaller_features(words, start)
-    positions, ranks, end = np.empty(count, np.uint32), np.empty(count, np.uint32), 0
+    positions, ranks = np.empty(count + _BIT_GROUP_SIZE, np.uint32), np.empty(count, np.uint32)
+    end = 0
     for stripe, start in enumerate(starts):
-        first, rank, index = end, _count_smaller_features(words, start), start >> 5
-        end += _count_smaller_features(words, start + length) - rank
-        bits = words[index] & 0xFFFFFFFF & -1 << (start & 31)
-        for item in range(first, end):
-            while not bits:
-                index += 1
-                bits = words[np.uint64(index)] & 0xFFFFFFFF
-            offset = 32 * index + count_trailing_zeros(bits) - start
-            positions[np.uint64(item)], bits = stripe * length + offset, bits & bits - 1
+        upcoming = start + _STRIPE_LOOKAHEAD * shard_count * length >> 5
+        for index in range(upcoming, upcoming + (length >> 5) + 8, 8):
+            prefetch_element(words, index)
+        first, rank = end, _count_smaller_features(words, start)
+        for feature in range(start, min(start + length, 32 * (len(words) - 1)), 32):
+            bits = words[np.uint64(feature >> 5)] >> (feature & 31) & (1 << min(32, length)) - 1
+            end = _append_bits(positions, end, bits, stripe * length + feature - start)
         for item in range(first, end):
             ranks[np.uint64(item)] = rank + item - first
-    return positions, ranks
+    return positions[:count], ranks
+
+
+@compile_inline_kernel
+def _append_bits(positions: Indices, start: int, bits: int, offset: int) -> int:
+    """Write offset plus the index of each bit, in whole groups, which need fewer branches."""
+    stop = start + count_ones(bits)
+    while True:
+        for item in range(start, start + _BIT_GROUP_SIZE):
+            positions[np.uint64(item)], bits = offset + count_trailing_zeros(bits), bits & bits - 1
+        start += _BIT_GROUP_SIZE
+        if not bits:
+            return stop
+
+
+@compile_kernel()
+def _index_shard(
+    positions: Indices,
+    ranks: Indices,
+    special: SpecialFeatures,
+    shard_count: int,
+    stripe_bits: int,
+    shard: int,
+) -> tuple[tuple[Indices, Indices], Locations, Indices, Indices]:
+    """Return the fields of ShardFeatures. As one call, this rarely needs the GIL."""
+    indices = find_special_indices(special, ranks)
+    features = np.empty(len(indices), np.uint32)
+    for item, index in enumerate(indices):
+        stripe = (positions[index] >> stripe_bits) * shard_count + shard
+        features[item] = stripe << stripe_bits | positions[index] & (1 << stripe_bits) - 1
+    numbers, slots = locate_special_features(special, features)
+    valued_indices, valued_slots, count = np.empty_like(slots), np.empty_like(slots), 0
+    for item, slot in enumerate(slots):
+        valued_indices[count], valued_slots[count] = indices[item], slot
+        count += slot < special.slots.feature_count
+    locations = Locations(np.zeros(0, np.uint32), indices, numbers, slots)
+    return _find_runs(ranks), locations, valued_indices[:count].copy(), valued_slots[:count].copy()
 
 
 @compile_kernel()
 def _find_runs(ranks: Indices) -> tuple[Indices, Indices]:
     """Return the first rank of each run of consecutive ones, and the offsets of the runs."""
-    offsets, count = np.zeros(len(ranks) + 1, np.uint32), min(1, len(ranks))
+    offsets, count = np.empty(len(ranks) + 1, np.uint32), min(1, len(ranks))
+    offsets[0] = 0
     for index in range(1, len(ranks)):
         if ranks[index] != ranks[index - 1] + 1:
             offsets[count], count = index, count + 1
