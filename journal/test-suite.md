@@ -89,3 +89,5 @@ Test modules imported each other in 106 places. A script moved each imported def
 
 The packages without a cluster have 3,200 tests that take about 1,800 s in total. Convergence on hard inputs is nearly half of that, so those modules and six other tests are marked `slow`.
 Selecting by a marker alone was rejected, because each process needs 11 s to collect the whole suite.
+The remaining 2,515 tests took 65 s and 770 core-seconds with 20 processes, on 24 cores at a load average of 17 to 31. At a load of 56 to 127, later runs took 126 s with 24 processes
+and 197 s with 8. No run had 32 idle cores, on which those core-seconds would take about 30 s.

@@ -60,6 +60,7 @@ def list_files(worker):
 
 
 @pytest.mark.parametrize("fault", ["corrupt", "truncated", "deleted"])
+@pytest.mark.slow
 def test_damage_to_mapped_files_costs_only_time(cluster, unique_name, fault):
     cluster, client = cluster
     worker = find_worker(cluster)
@@ -83,6 +84,7 @@ def test_damage_to_mapped_files_costs_only_time(cluster, unique_name, fault):
     assert ("cache_read_failed" in worker.log_path.read_text()) or fault == "deleted"
 
 
+@pytest.mark.slow
 def test_restart_and_change_of_job_fetch_no_rows(cluster, unique_name):
     cluster, client = cluster
     cluster.restart_nodes([find_worker(cluster).node_id])
