@@ -47,6 +47,7 @@ def create_job(partitions, previous, dictionary=EMPTY_DICTIONARY):
     return InProcessJob(problem, blocks, assignment, previous, 1, 2, packed_blocks)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("coded_features", [[], [0, 1]], ids=["shared", "private"])
 def test_refresh_cancels_the_slope_of_a_column_despite_float32_sums(coded_features):
     dictionary = assemble_dictionary([], [], coded_features)
