@@ -37,6 +37,33 @@ def test_train_and_evaluate_a_selection(run_on_logs):
     assert run_on_logs(f"evaluate {selection} --where market=fr,us").fields["row_count"] == 100
 
 
+def test_evaluation_of_files_skips_rows_without_the_extra_label(run_on_logs, tmp_path):
+    trained = run_on_logs("train --dataset NAME --model NAME --label-column sale --json").fields
+    run_on_logs("export --model NAME --output model.npz")
+    metrics = run_on_logs("evaluate logs.csv --weights model.npz --group-by market --json").fields
+    assert (metrics["row_count"], metrics["objective"]) == (300, pytest.approx(trained["primal"]))
+    assert [item["row_count"] for item in metrics["groups"]] == [100] * 3
+    (tmp_path / "empty.csv").write_text("label,sale,market,site\n,,de,s1\n")
+    assert "no row" in run_on_logs("evaluate empty.csv --model NAME", 2).stderr
+    run_on_logs("train --dataset NAME --model NAME-first")
+    assert "'label' has no value" in run_on_logs("evaluate empty.csv --model NAME-first", 2).stderr
+
+
+def test_train_on_files_and_a_dataset_selects_an_extra_label(run_on_logs, tmp_path):
+    (tmp_path / "new.csv").write_text("label,sale,market,site\n1,1,de,s9\n0,,de,s9\n")
+    options = "--model NAME --json"
+    trained = run_on_logs(f"train new.csv --dataset NAME --label-column Sale {options}").fields
+    metrics = run_on_logs(f"evaluate logs.csv new.csv {options}").fields
+    assert (metrics["row_count"], metrics["objective"]) == (301, pytest.approx(trained["primal"]))
+
+
+def test_client_explains_like_the_command(run_on_logs, shared_client, unique_name):
+    run_on_logs("train --dataset NAME --model NAME --label-column sale")
+    expected = run_on_logs("explain logs.csv --model NAME --top 3 --json").fields["features"]
+    assert len(expected) == 3
+    assert shared_client.explain_version(unique_name, "logs.csv", top=3) == expected
+
+
 def test_train_on_files_with_conditions(run_on_logs):
     options = "logs.csv --model NAME --where market=de --json"
     trained = run_on_logs(f"train {options} --ignore-columns sale").fields

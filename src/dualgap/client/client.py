@@ -26,7 +26,12 @@ from dualgap.client.datasets.sources import Listing
 from dualgap.client.datasets.submissions import submit_with_sources
 from dualgap.client.datasets.table_mirrors import get_snapshot
 from dualgap.client.datasets.worker_sources import WorkerFiles
-from dualgap.client.jobs import add_condition_columns, create_job_options, get_certified_version
+from dualgap.client.jobs import (
+    add_condition_columns,
+    create_job_options,
+    get_certified_version,
+    select_extra_label,
+)
 from dualgap.client.session.connection import Connection
 from dualgap.client.session.loop_thread import LoopThread
 from dualgap.errors import InvalidInputError, NotFoundError
@@ -306,6 +311,7 @@ class Client:
         read_options = add_condition_columns(
             self._add_job_specification(read_options, options), options
         )
+        read_options, options = select_extra_label(read_options, options)
         files, previous_partitions = list_locations(files), tuple[Partition, ...]()
         if options.warm_start:
             with suppress(NotFoundError):
@@ -505,6 +511,21 @@ class Client:
     def prune_backups(uri: AnyLocation, keep_last: int) -> list[str]:
         """Delete all but the last keep_last complete backups, and return their ids."""
         return BackupStore(uri).prune_backups(keep_last)
+
+    def explain_version(
+        self,
+        model: str,
+        files: AnyLocation | Sequence[AnyLocation],
+        version: int | str = "certified",
+        read_options: ReadOptions = DEFAULT_READ_OPTIONS,
+        *,
+        top: int = 20,
+    ) -> list[dict[str, Any]]:
+        """Run `dualgap explain`: list the largest weights that files use, by column and value."""
+        with delay_forks():
+            from dualgap.scoring.explanation import explain_files
+
+        return explain_files(files, self.download_model(model, version), read_options, top)
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Reply]) -> Reply:
         return self._loop.run_coroutine(coroutine)

@@ -40,6 +40,17 @@ def add_condition_columns(read_options: ReadOptions, options: JobOptions) -> Rea
     return msgspec.structs.replace(read_options, attribute_columns=columns)
 
 
+def select_extra_label(
+    read_options: ReadOptions, options: JobOptions
+) -> tuple[ReadOptions, JobOptions]:
+    """If label_column is an extra label of the job's dataset, its files store it as one too."""
+    stored, name = read_options.dataset_specification, read_options.label_column or ""
+    if stored and stored.extra_columns and name.strip().lower() in stored.extra_columns.labels:
+        read_options = msgspec.structs.replace(read_options, label_column=None)
+        options = msgspec.structs.replace(options, label_column=options.label_column or name)
+    return read_options, options
+
+
 def get_certified_version(job: Job) -> Version:
     """Raises NotCertifiedError, with the reason and the last gap, unless job is certified."""
     version = job.evaluated_version

@@ -29,6 +29,7 @@ from dualgap.formats.tables.cells import convert_numbers, convert_required_numbe
 from dualgap.formats.tables.columns import resolve_offset_column
 from dualgap.formats.tables.extra_columns import (
     add_extra_columns,
+    convert_targets,
     encode_groups,
     resolve_extra_columns,
 )
@@ -242,10 +243,11 @@ class SparseParquetSource(ParquetSource, IndexedSource):
             values = _convert_values(value_lists.flatten(), offsets)
         else:
             values = np.ones(len(indices), np.float32)
-        labels, weights, base_margins = (
-            convert_required_numbers(columns[name], name) if name else None
-            for name in self._number_columns
+        label, weight, offset = self._number_columns
+        labels, weights = (
+            convert_targets(columns, label, weight, self.request) if label else (None, None)
         )
+        base_margins = convert_required_numbers(columns[offset], offset) if offset else None
         batch = self.create_batch(
             offsets, indices.to_numpy(), values, labels, weights, base_margins
         )

@@ -51,11 +51,13 @@ class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
     """The columns whose role was stated and not inferred, so that no later file calls it in doubt.
 
     local_date_columns are those of categorical_columns that had dates in a local format.
+    extra_label_columns has a model's label if that was an extra one, whose cells may be empty.
     """
 
     ignored_columns: tuple[str, ...] = ()
     categorical_columns: tuple[str, ...] = ()
     local_date_columns: tuple[str, ...] = ()
+    extra_label_columns: tuple[str, ...] = ()
 
 
 class TargetColumns(msgspec.Struct, frozen=True):
@@ -124,9 +126,11 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
         if not self.extra_columns and name == self.get_label_column():
             return self
         replace, extra_columns = msgspec.structs.replace, self.extra_columns or ExtraColumns()
-        selected = replace(self, extra_columns=msgspec.UNSET)
+        roles = self.stated_roles or StatedRoles()
+        if name in extra_columns.labels:
+            roles = replace(roles, extra_label_columns=(name,))
+        selected = replace(self, extra_columns=msgspec.UNSET, stated_roles=merge_roles(roles))
         if hashing := self.hashing:
-            roles = self.stated_roles or StatedRoles()
             ignored = {*roles.ignored_columns, *extra_columns.labels, hashing.label_column} - {name}
             features = {column for names in hashing.list_features() for column in names}
             types = self.get_column_types()

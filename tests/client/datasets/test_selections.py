@@ -177,6 +177,9 @@ def test_sparse_parquet_files_have_extra_columns(scenario):
     version = scenario.require_equal_jobs("view", "market=de")
     metrics = scenario.client.evaluate_version(scenario.name, scenario.name, where="market=de")
     assert metrics["objective"] == pytest.approx(version.primal, abs=1e-9)
+    paths = scenario.write_files([table.assign(view=table["view"].where(table["market"] == "de"))])
+    metrics = evaluate_files(paths, scenario.client.download_model(scenario.name))
+    assert metrics["objective"] == pytest.approx(version.primal, abs=1e-9)
 
 
 def test_added_columns_are_missing_until_an_overwrite(scenario, caplog):

@@ -14,7 +14,7 @@ from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.formats.source import ReadRequest
 from dualgap.formats.tables.arrow_types import decode_cells
 from dualgap.formats.tables.category_bytes import encode_cells
-from dualgap.formats.tables.cells import convert_numbers
+from dualgap.formats.tables.cells import convert_numbers, convert_required_numbers
 from dualgap.formats.tables.kinds import is_fractional
 from dualgap.formats.tables.table_schema import TableSchema, format_names
 from dualgap.formats.text import quote_text
@@ -65,6 +65,27 @@ def resolve_extra_columns(
             f"these columns occur more than once, ignoring case: {format_names(repeated)}"
         )
     return columns
+
+
+def convert_targets(
+    columns: Mapping[str, Any],
+    label_column: str,
+    weight_column: str | None,
+    request: ReadRequest,
+    has_decimal_comma: bool = False,
+) -> tuple[NDArray[np.float64], NDArray[np.float64] | None]:
+    """Return the labels and the weights. A row without a model's extra label has the weight 0."""
+    is_extra = request.model_specification and (
+        label_column in request.stored_roles.extra_label_columns
+    )
+    convert_labels = convert_numbers if is_extra else convert_required_numbers
+    labels, weights = convert_labels(columns[label_column], label_column, has_decimal_comma), None
+    if weight_column is not None:
+        weights = convert_required_numbers(columns[weight_column], weight_column, has_decimal_comma)
+    if is_extra and (is_missing := np.isnan(labels)).any():
+        labels = np.where(is_missing, (request.class_labels or (0.0,))[0], labels)
+        weights = np.where(is_missing, 0.0, 1.0 if weights is None else weights)
+    return labels, weights
 
 
 def add_extra_columns(

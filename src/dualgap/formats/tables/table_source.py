@@ -11,7 +11,6 @@ import pyarrow as pa
 
 from dualgap.errors import InvalidInputError
 from dualgap.formats.source import Batch, Source
-from dualgap.formats.tables.cells import convert_required_numbers
 from dualgap.formats.tables.columns import (
     check_roles,
     list_absent_columns,
@@ -19,7 +18,7 @@ from dualgap.formats.tables.columns import (
     list_used_columns,
     resolve_specification,
 )
-from dualgap.formats.tables.extra_columns import add_extra_columns, encode_groups
+from dualgap.formats.tables.extra_columns import add_extra_columns, convert_targets, encode_groups
 from dualgap.formats.tables.hashing import hash_columns
 from dualgap.formats.tables.table_schema import TableSchema, strip_leading_zeros
 from dualgap.formats.tables.times import convert_times
@@ -126,11 +125,8 @@ class TableSource(Source):
         self.validate_columns(columns)
         labels, weights = np.zeros(row_count), None
         if self.request.needs_labels:
-            name = self.hashing.label_column
-            labels = convert_required_numbers(columns[name], name, has_decimal_comma)
-            if self.hashing.weight_column is not None:
-                name = self.hashing.weight_column
-                weights = convert_required_numbers(columns[name], name, has_decimal_comma)
+            names = self.hashing.label_column, self.hashing.weight_column
+            labels, weights = convert_targets(columns, *names, self.request, has_decimal_comma)
         class_labels = self.request.class_labels
         rows = hash_columns(
             columns, self.specification, labels, weights, class_labels, has_decimal_comma
