@@ -51,6 +51,32 @@ def test_many_workers_with_long_passes_move_blocks_later(worker_count, attempt_c
     assert compute_share(*attempts, pass_seconds=2.8) < 0.2
 
 
+@pytest.mark.parametrize(
+    ("slowdowns", "expected"),
+    [
+        ([1.5] * 3, 1),
+        ([1.5, 1.6, 1.0, 5.0, 1.5], 1 / 1.5),
+        ([1.0, 5.0, 5.0, 5.0, 1.0], 1),
+        ([1.1] * 5, 1),
+        ([0.7] * 5, 1),
+    ],
+)
+def test_speed_follows_the_recent_long_attempts_between_jobs(slowdowns, expected):
+    attempts = [NORMAL | {"a": item} for item in slowdowns]
+    throughput = record_attempts(*attempts, deadline_seconds=100.0, pass_seconds=2.8)
+    assert throughput.adopt_recent_speeds() == (expected < 1)
+    assert throughput.get_speed("a") == pytest.approx(expected, rel=0.01)
+    assert not throughput.adopt_recent_speeds()
+
+
+def test_recovered_worker_regains_its_speed_between_jobs():
+    throughput, normal = Throughput(), AttemptTime(0.0, 3.0)
+    throughput.set_speed("a", 0.6)
+    for _ in range(4):
+        throughput.record_attempt(dict.fromkeys(NORMAL, normal), 100.0, 2.8)
+    assert throughput.adopt_recent_speeds() and throughput.get_speed("a") > 0.95
+
+
 def test_single_attempt_changes_no_share():
     assert compute_share(NORMAL | {"a": 1e3}) == compute_share(SLOW, NORMAL, SLOW) == 1
 

@@ -239,12 +239,14 @@ class AttemptTimes:
         }
 
     def estimate_unreported_stages(self) -> dict[str, StageSeconds]:
-        """Return them for the owners without a report that were last seen processing rows."""
+        """Return them for the owners without a report that were last seen at rows or shards."""
         typical = self._get_typical_stages()
         return {
             key: estimate_stages(progress, typical.multiply_seconds(self._work[key]))
             for key, (*_, (progress, _)) in self._progress.items()
-            if typical and 0 < progress.fraction < 1 and key not in self._attempt.reports
+            if typical
+            and key not in self._attempt.reports
+            and (0 < progress.fraction < 1 or progress.remaining_seconds)
         }
 
     def list_overdue_owners(self) -> list[str]:

@@ -9,6 +9,7 @@ from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.scheduling.stripes import Integers
 from dualgap.scheduling.throughput import Throughput
 from dualgap.training.block_table import ABSENT_BLOCK, BlockTable
+from dualgap.training.messages import MoveBlocks
 
 # The keys of each worker's blocks.
 Placement = dict[NodeIdentity, NDArray[np.uint64]]
@@ -21,12 +22,14 @@ class WorkerHistory:
     """round_seconds is by model. spare_copies has the blocks that each worker has yet to fetch.
 
     placements are those of finished jobs, the oldest first, with their sizes and sampled keys.
+    moves has the requests, by worker, that establish the last changed one before a job needs it.
     """
 
     def __init__(self) -> None:
         self.round_seconds: dict[str, float] = {}
         self.throughput = Throughput()
         self.spare_copies: dict[str, tuple[BlockTable, Integers]] = {}
+        self.moves: dict[str, MoveBlocks] = {}
         self.placements: list[tuple[Placement, int, bytes]] = []
         self._preloaded_keys: dict[NodeIdentity, bytearray] = {}
 

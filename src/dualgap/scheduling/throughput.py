@@ -1,6 +1,7 @@
 """Estimates each worker's throughput relative to the median, which sets its share of the rows."""
 
 import statistics
+from collections import deque
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
@@ -14,6 +15,8 @@ MAX_DELAY, TOLERANCE = 0.5, 0.15
 # It counts for half of that if a move costs more than backup tasks do: from this many workers on,
 # which share those tasks, and from a pass of this time on, whose features a receiver numbers again.
 MANY_WORKER_COUNT, LONG_PASS_SECONDS = 16, 1.0
+# Between jobs a move delays nothing, so a speed then follows all but one of this many attempts.
+RECENT_COUNT = 5
 
 
 class AttemptTime(NamedTuple):
@@ -34,6 +37,7 @@ class Throughput:
     def __init__(self) -> None:
         self._speeds: dict[str, float] = {}
         self._series: dict[str, list[_Sample]] = {}
+        self._recent_speeds: dict[str, deque[float]] = {}
         self._loads: dict[str, tuple[int, float]] = {}
         self._max_delay = MAX_DELAY
 
@@ -43,6 +47,22 @@ class Throughput:
     def set_speed(self, worker_id: str, speed: float) -> None:
         self._speeds[worker_id] = min(MAX_SHARE, max(MIN_SHARE, speed))
         self._series.pop(worker_id, None)
+        self._recent_speeds.pop(worker_id, None)
+
+    def adopt_recent_speeds(self) -> bool:
+        """Return whether a speed has changed. Fast workers keep their time for backup tasks."""
+        speeds = {}
+        for worker_id, recent in self._recent_speeds.items():
+            ordered, speed = sorted(min(1.0, item) for item in recent), self.get_speed(worker_id)
+            if len(ordered) < RECENT_COUNT - 1:
+                continue
+            if ordered[-2] < (1 - TOLERANCE) * min(1.0, speed):
+                speeds[worker_id] = ordered[-2]
+            elif (1 - TOLERANCE) * ordered[1] > speed:
+                speeds[worker_id] = ordered[1]
+        for worker_id, speed in speeds.items():
+            self.set_speed(worker_id, speed)
+        return bool(speeds)
 
     def compute_shares(self, worker_ids: Collection[str]) -> dict[str, float]:
         """Every share is positive, and their median is 1."""
@@ -74,6 +94,10 @@ class Throughput:
         median = statistics.median_low(seconds.values())
         for worker_id, time in times.items():
             share, delay = shares[worker_id], seconds[worker_id] - median
+            if pass_seconds >= LONG_PASS_SECONDS:
+                # With many features, the fixed time also falls with the share.
+                recent = self._recent_speeds.setdefault(worker_id, deque(maxlen=RECENT_COUNT))
+                recent.append(share * median / seconds[worker_id])
             speed = (median - time.fixed_seconds) / (time.row_seconds + NOISE_SECONDS)
             speed = min(MAX_SHARE, speed)
             if delay > TOLERANCE * median:

@@ -50,6 +50,18 @@ class CacheBlocks(Request[None], frozen=True):
     blocks: tuple[Block, ...]
 
 
+class MoveBlocks(Request[None], frozen=True):
+    """Leader to worker: give a finished job's state the blocks that its successor will assign.
+
+    groups has the duals of added_blocks.
+    """
+
+    plan: Digest
+    added_blocks: tuple[Block, ...]
+    groups: tuple[DualGroup, ...]
+    block_ids: tuple[int, ...]
+
+
 class LoadBlocks(Request[LoadReport], frozen=True):
     """Leader to worker: load rows and committed duals in the background, for later attempts.
 

@@ -29,6 +29,7 @@ from dualgap.training.attempt import list_states
 from dualgap.training.manifest import Block, DualGroup
 from dualgap.training.messages import (
     LoadBlocks,
+    MoveBlocks,
     RunAttempt,
     RunTask,
     TransferFailure,
@@ -45,6 +46,8 @@ MAX_INLINE_ROW_COUNT = 2**15
 Result = TypeVar("Result")
 # One backup task transfers while another computes. More would only share the link and the memory.
 MAX_RUNNING_BACKUP_COUNT = 2
+# After losing this fraction of its blocks, an idle worker drops their features by numbering anew.
+MIN_RENUMBERED_FRACTION = 0.1
 # The results of a job's recent steps, by the next round and the state of their staged duals.
 RecentResults = dict[tuple[int, Digest | None], StepResult]
 
@@ -84,6 +87,23 @@ class WorkerJob:
             block_ids = sorted(block.block_id for block in request.blocks if not block.is_retired)
             await self._prepare_rows(Selection(block_ids, self._blocks))
         return byte_count
+
+    async def move_blocks(self, request: MoveBlocks, is_idle: Callable[[], bool]) -> None:
+        """Each step requires is_idle, which is false once a job uses the store again."""
+        self._blocks.update((block.block_id, block) for block in request.added_blocks)
+        selected = Selection(sorted(self._blocks.keys() & set(request.block_ids)), self._blocks)
+        released = self._store.blocks.keys() - set(selected.keys)
+        steps: list[Callable[[], Awaitable[object]]] = [
+            partial(self._store.release_blocks, released.__contains__),
+            partial(self._store.load_rows, request.added_blocks),
+            partial(self._store.load_duals, request.groups, self._blocks),
+            partial(self._prepare_rows, selected),
+        ]
+        if len(released) > MIN_RENUMBERED_FRACTION * len(self._store.blocks):
+            steps.insert(0, self._store.discard_solver)
+        for step in steps:
+            if is_idle():
+                await step()
 
     async def load_duals(self, groups: Sequence[DualGroup]) -> None:
         if all(self._blocks.keys() >= set(group.block_ids) for group in groups):

@@ -30,6 +30,7 @@ from dualgap.training.messages import (
     LoadBlocks,
     LoadDuals,
     LoadReport,
+    MoveBlocks,
     PreloadBlocks,
     ResendUpdate,
     ReviseAttempt,
@@ -73,6 +74,7 @@ class Worker:
         self._preload_count = 0
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(LoadDuals, self._load_duals)
+        context.router.add_handler(MoveBlocks, self._move_blocks)
         context.router.add_handler(PreloadBlocks, self._preload_blocks)
         context.router.add_handler(CacheBlocks, self._cache_blocks)
         context.router.add_handler(RunAttempt, self._run_attempt)
@@ -158,6 +160,15 @@ class Worker:
     async def _load_duals(self, request: LoadDuals) -> None:
         if state := self._jobs.states.get(request.plan):
             await self._link.run_with_current_servers(partial(state.job.load_duals, request.groups))
+
+    async def _move_blocks(self, request: MoveBlocks) -> None:
+        def is_idle() -> bool:
+            return request.plan in self._jobs.states and state.store.has_stopped()
+
+        if request.plan in self._jobs.states:
+            state = self._jobs.states[request.plan]
+            move_blocks = partial(state.job.move_blocks, request, is_idle)
+            await self._link.run_with_current_servers(move_blocks)
 
     async def _preload_blocks(self, request: PreloadBlocks) -> LoadReport:
         start_time = await self._start_load()

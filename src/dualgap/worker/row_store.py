@@ -158,6 +158,10 @@ class RowStore:
             if self._solver:
                 await self.run_solver(WorkerSolver.release_memory)
 
+    async def discard_solver(self) -> None:
+        async with self.lock:
+            self._solver, self.feature_count = None, 0
+
     async def release_blocks(self, is_released: Callable[[int], bool]) -> None:
         """Release the rows and duals of the selected keys. Their files stay in the cache."""
         async with self._load_lock:

@@ -10,7 +10,7 @@ from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.scheduling.timing import SECONDS_PER_COST
-from dualgap.training.messages import CacheBlocks, LoadBlocks, RunAttempt
+from dualgap.training.messages import CacheBlocks, LoadBlocks, MoveBlocks, RunAttempt
 from dualgap.worker.node import HANDOVER_TIMEOUT
 from tests.coordinator.jobs.experiments import WORKER_COUNT, Experiment
 from tests.coordinator.jobs.support import ENDLESS
@@ -89,6 +89,17 @@ class ShareExperiment(Experiment):
         self.simulation.run_scenario(run_test)
 
 
+def assume_long_passes(monkeypatch):
+    """The rows then suggest 7 s for a pass, as at the target size."""
+
+    def create_pool(pool, *arguments):
+        initialize(pool, *arguments)
+        pool._cost = 7 * WORKER_COUNT / SECONDS_PER_COST
+
+    initialize = WorkerPool.__init__
+    monkeypatch.setattr(WorkerPool, "__init__", create_pool)
+
+
 @pytest.fixture
 def experiment(monkeypatch):
     return ShareExperiment(monkeypatch, seed=0)
@@ -126,12 +137,7 @@ def test_stalls_of_workers_with_many_rows_move_nothing(experiment, monkeypatch, 
             EQUAL_COUNT
         }
 
-    def create_pool(pool, *arguments):
-        initialize(pool, *arguments)
-        pool._cost = 7 * WORKER_COUNT / SECONDS_PER_COST
-
-    initialize = WorkerPool.__init__
-    monkeypatch.setattr(WorkerPool, "__init__", create_pool)
+    assume_long_passes(monkeypatch)
     monkeypatch.setitem(ENDLESS, "method", "anchored")
     monkeypatch.setattr("dualgap.scheduling.deadlines.MIN_BACKUP_PASS_OWNER_COUNT", 0)
     experiment.run_during_job(stall_workers)
@@ -202,13 +208,8 @@ def test_slow_loader_does_not_delay_the_pass_after_a_quarter_was_killed(experime
         assert experiment.block_counts[round_number + 1].total() == BLOCK_COUNT
         experiment.cluster.bus.rules.clear()
 
-    def create_pool(pool, *arguments):
-        initialize(pool, *arguments)
-        pool._cost = 7 * WORKER_COUNT / SECONDS_PER_COST
-        pool._timing.get_deadline_seconds = lambda: 60.0
-
-    initialize = WorkerPool.__init__
-    monkeypatch.setattr(WorkerPool, "__init__", create_pool)
+    assume_long_passes(monkeypatch)
+    monkeypatch.setattr("dualgap.scheduling.timing.MIN_DEADLINE_SECONDS", 60.0)
     experiment.run_during_job(kill_workers)
 
 
@@ -354,6 +355,31 @@ def test_first_warm_pass_omits_no_row_of_a_slow_worker_whose_share_then_falls(ex
         rounds = experiment.states[-1].list_rounds(experiment.get_job())
         assert not rounds[1].unevaluated_block_count
 
+    experiment.simulation.run_scenario(run_jobs)
+
+
+@pytest.mark.parametrize("loses_moves", [False, True])
+def test_blocks_of_a_slightly_slow_worker_move_between_long_jobs(
+    experiment, monkeypatch, loses_moves
+):
+    async def run_jobs():
+        for machine in experiment.cluster.list_machines("worker"):
+            machine.loop.slowdown_factor = 20
+        experiment.machine.loop.slowdown_factor = 32
+        experiment.cluster.bus.rules.append(
+            lambda source, target, name: LOST if loses_moves and name == "MoveBlocks" else 0
+        )
+        await experiment.run_job("first", gap=0.002)
+        assert set(experiment.list_counts()) == {EQUAL_COUNT}
+        await asyncio.sleep(5.0)
+        assert any(isinstance(call, MoveBlocks) for _, call, _ in experiment.calls) != loses_moves
+        await experiment.run_job("second", gap=0.05)
+        assert 0.5 * EQUAL_COUNT < experiment.list_counts()[0] < 0.85 * EQUAL_COUNT
+        assert experiment.block_counts[1].total() == BLOCK_COUNT
+        reports = [reply for _, call, reply in experiment.calls if isinstance(call, LoadBlocks)]
+        assert any(report.byte_count for report in reports) == loses_moves
+
+    assume_long_passes(monkeypatch)
     experiment.simulation.run_scenario(run_jobs)
 
 

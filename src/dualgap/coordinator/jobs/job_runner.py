@@ -444,6 +444,7 @@ class JobRunner:
             return self._finish_certified_job(root, head, version, certificate.bounds)
 
         root = await self._term.writer.commit_change(add_round, write_sequence, records, True)
+        self.workers.record_commit(manifest)
         if certificate:
             return await self._read_finished_job(root)
         self.job = transitions.get_job_at(root, options.job_id, head)
@@ -452,7 +453,6 @@ class JobRunner:
         logger.info(
             "round_committed job=%s round=%d workers=%d", options.job_id, record.round, worker_count
         )
-        self.workers.record_commit(manifest)
         self._start_from(manifest)
 
     def _record_evaluation(

@@ -25,13 +25,13 @@ from dualgap.scheduling.deadlines import AttemptTimes
 from dualgap.scheduling.history import find_block_ids
 from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.progress import split_stages
-from dualgap.scheduling.throughput import MIN_SHARE, SLOW_SHARE, AttemptTime
+from dualgap.scheduling.throughput import LONG_PASS_SECONDS, MIN_SHARE, SLOW_SHARE, AttemptTime
 from dualgap.scheduling.timing import RELOAD_FRACTION, SECONDS_PER_COST, Timing, count_quorum
 from dualgap.training.attempt import Attempt
 from dualgap.training.block_table import BlockTable
 from dualgap.training.manifest import DualGroup, GroupIndex, Manifest, Plan
 from dualgap.training.memory import MAX_MEMORY_FRACTION, compute_row_capacity
-from dualgap.training.messages import LoadBlocks
+from dualgap.training.messages import LoadBlocks, MoveBlocks
 
 logger = logging.getLogger(__name__)
 # Heartbeats continue during a pass, so a node is absent after this time, however long a round is.
@@ -113,6 +113,8 @@ class WorkerPool:
         owned = {key: list(ids) for key, ids in self.scheduler.owned_blocks.items()}
         for worker_id in sorted(self._joining_ids):  # Later jobs may be as short as this one.
             owned[worker_id] = self.scheduler.list_target_blocks(worker_id).tolist()
+        if self._throughput.adopt_recent_speeds() and owned:
+            owned = self._plan_moves(owned)
         history.record_placement(self.table, {self.workers[key]: owned[key] for key in owned})
         spare_ids = self.scheduler.plan_spare_copies(self.workers, self._term.create_id()[1])
         history.queue_spare_copies(self.table, spare_ids)
@@ -202,7 +204,9 @@ class WorkerPool:
         # The times of a few blocks give no speed, but backup tasks show which owner was late.
         has_speeds, missed_ids = len(times) >= quorum, attempt.groups.keys() - stages
         if not has_speeds:
-            is_statistics = attempt.request.phase == "statistics"
+            # A long pass gives a better measurement soon, and a move before it would delay it.
+            is_short = self._timing.pass_seconds < LONG_PASS_SECONDS
+            is_statistics = is_short and attempt.request.phase == "statistics"
             missed_ids = attempt.groups.keys() & attempt.divided_ids if is_statistics else set()
         # The time of a worker with more other work than the rest says nothing about its speed.
         can_measure = self._term.job_slots.can_measure_speeds(self.slot)
@@ -400,6 +404,28 @@ class WorkerPool:
             return False
         recent = membership.list_recent_members("worker", 3 * self._timing.get_deadline_seconds())
         return 2 * sum(map(membership.is_live, recent)) >= len(recent)
+
+    def _plan_moves(self, owned: dict[str, list[int]]) -> dict[str, list[int]]:
+        """Return the next job's placement. Workers establish it while the cluster is idle."""
+        if (
+            self.scheduler.count_unowned_blocks()
+            or self.workers.keys() - self._term.membership.members.keys()
+        ):
+            return owned
+        self._update_shares()
+        self._update_targets()
+        targets = {key: self.scheduler.list_target_blocks(key).tolist() for key in self.workers}
+        self._term.worker_history.moves = moves = {}
+        for key, block_ids in targets.items():
+            if block_ids != owned.get(key, []):
+                added = sorted(set(block_ids).difference(owned.get(key, ())))
+                blocks, groups = (
+                    self.table.get_encoded_blocks(added),
+                    self.group_index.select_groups(added),
+                )
+                moves[key] = MoveBlocks(self.manifest.plan, blocks, groups, tuple(block_ids))
+        logger.info("moves_planned workers=%d", len(moves))
+        return targets
 
     def _update_shares(self) -> None:
         """A worker's rows must fit its memory, however fast it is. A stopping one gets none."""
