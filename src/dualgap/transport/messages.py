@@ -5,10 +5,11 @@ import struct
 from typing import Any
 
 import msgspec
+from msgspec.structs import astuple
 
 from dualgap.errors import DualgapError, FormatVersionError, InternalError, InvalidInputError
 from dualgap.transport.calls import Access, Request, Router, decode_message, get_reply_decoder
-from dualgap.transport.frames import ERROR, MAX_MESSAGE_SIZE, REPLY
+from dualgap.transport.frames import CHUNK_SIZE, ERROR, MAX_MESSAGE_SIZE, REPLY
 from dualgap.transport.versions import (
     PROBE_REQUESTS,
     PROTOCOL_VERSION,
@@ -18,8 +19,8 @@ from dualgap.transport.versions import (
 
 logger = logging.getLogger(__name__)
 
-# The msgpack headers "array 32" and "bin 32".
-_ARRAY_TYPE, _BINARY_TYPE = 0xDD, 0xC6
+# The msgpack headers "array 32", "map 32" and "bin 32".
+_ARRAY_TYPE, _MAP_TYPE, _BINARY_TYPE = 0xDD, 0xDF, 0xC6
 _LENGTH_HEADER = struct.Struct(">BI")
 _ENCODER = msgspec.msgpack.Encoder()
 _REQUEST_DECODER = msgspec.msgpack.Decoder(tuple[str, str, msgspec.Raw])
@@ -27,29 +28,66 @@ _ERROR_DECODER = msgspec.msgpack.Decoder(tuple[list[str], str])
 
 
 def encode_request(request: Request[Any], cluster_tag: str = "") -> bytes:
+    return b"".join(encode_request_in_parts(request, cluster_tag))
+
+
+def encode_request_in_parts(request: Request[Any], cluster_tag: str) -> list[bytes | memoryview]:
+    """Fields that are large memoryviews are not copied.
+
+    A copy holds the GIL, for seconds if it is the first use of a virtual machine's memory.
+    """
     name = type(request).__name__
-    return _encode_body((name, cluster_tag, request), name)
+    if not _has_large_view(request):
+        return _check_size([_encode_value((name, cluster_tag, request))], name)
+    header = _LENGTH_HEADER.pack(_ARRAY_TYPE, 3) + _encode_value(name) + _encode_value(cluster_tag)
+    return _check_size([header, *_encode_around_views(request)], name)
 
 
-def _encode_body(value: object, name: str) -> bytes:
+def _has_large_view(value: object) -> bool:
+    if isinstance(value, Request):
+        return any(map(_has_large_view, astuple(value)))
+    return isinstance(value, memoryview) and value.nbytes > CHUNK_SIZE
+
+
+def _encode_around_views(value: Any) -> list[bytes | memoryview]:
+    if not _has_large_view(value):
+        return [_encode_value(value)]
+    if isinstance(value, memoryview):
+        return _encode_view(value)
+    fields = dict(zip(value.__struct_encode_fields__, astuple(value), strict=True))
+    parts: list[bytes | memoryview] = [_LENGTH_HEADER.pack(_MAP_TYPE, len(fields))]
+    for name, field in fields.items():
+        parts += _encode_value(name), *_encode_around_views(field)
+    return parts
+
+
+def _encode_view(content: bytes | memoryview) -> list[bytes | memoryview]:
+    view = memoryview(content).cast("B")
+    return [_LENGTH_HEADER.pack(_BINARY_TYPE, len(view)), view]
+
+
+def _encode_value(value: object) -> bytes:
     try:
-        body = _ENCODER.encode(value)
+        return _ENCODER.encode(value)
     except UnicodeEncodeError as error:
         raise InvalidInputError(f"{error.object!r:.200} is not valid UTF-8") from error
-    if len(body) > MAX_MESSAGE_SIZE:
+
+
+def _check_size(parts: list[bytes | memoryview], name: str) -> list[bytes | memoryview]:
+    if (size := sum(map(len, parts))) > MAX_MESSAGE_SIZE:
         raise InvalidInputError(
-            f"a message of {name} has {len(body)} bytes, the limit is {MAX_MESSAGE_SIZE}"
+            f"a message of {name} has {size} bytes, the limit is {MAX_MESSAGE_SIZE}"
         )
-    return body
+    return parts
 
 
 def _encode_reply(reply: object, name: str) -> list[bytes | memoryview]:
     """Return the parts of the body. The members of a list of byte strings are not copied."""
     if not (isinstance(reply, list) and all(type(item) in (bytes, memoryview) for item in reply)):
-        return [_encode_body(reply, name)]
+        return _check_size([_encode_value(reply)], name)
     parts: list[bytes | memoryview] = [_LENGTH_HEADER.pack(_ARRAY_TYPE, len(reply))]
     for item in reply:
-        parts += _LENGTH_HEADER.pack(_BINARY_TYPE, len(view := memoryview(item).cast("B"))), view
+        parts += _encode_view(item)
     return parts
 
 

@@ -18,7 +18,13 @@ from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Reply, Request, Router, log_duration
 from dualgap.transport.connection import Connection, Endpoint, configure_transport
 from dualgap.transport.frames import CANCEL, ERROR, REPLY, REQUEST, FrameError, FrameVersionError
-from dualgap.transport.messages import decode_response, encode_error, encode_request, serve_request
+from dualgap.transport.messages import (
+    decode_response,
+    encode_error,
+    encode_request,
+    encode_request_in_parts,
+    serve_request,
+)
 from dualgap.transport.tls import TlsContext
 from dualgap.transport.versions import create_peer_error
 
@@ -92,7 +98,7 @@ class _OutgoingConnection(Connection):
         self, request: Request[Reply], cluster_tag: str, timeout: float
     ) -> _Response:
         call_id = next(self._call_ids)
-        self._send_message(REQUEST, call_id, encode_request(request, cluster_tag))
+        self._send_message(REQUEST, call_id, *encode_request_in_parts(request, cluster_tag))
         response: asyncio.Future[_Response] = self._loop.create_future()
         self._responses[call_id] = response
         if not self._is_ping_scheduled:
