@@ -141,7 +141,7 @@ class Problem(msgspec.Struct, frozen=True):
 
     @property
     def is_large(self) -> bool:
-        """Such a job takes the Newton step from its second pass on."""
+        """Tell whether the rows cost far more than the fixed work of a round."""
         return self.nonzero_count >= 2**27
 
     @property

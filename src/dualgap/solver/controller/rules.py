@@ -195,7 +195,9 @@ def _choose_anchored_settings(
     pass_count = count_passes(problem)
     curvature_factor = 1 + acceleration * (tuning.curvature_factor - 1) / pass_count
     inactive_fraction = acceleration * tuning.inactive_fraction
+    # Each revisit decodes whole tiles, which in a large job costs more than the rounds it saves.
+    revisit_fraction = 0.0 if problem.is_large else tuning.revisit_fraction
     passes = PassParameters(
-        quantum, curvature_factor, pass_count, tuning.revisit_fraction, inactive_fraction
+        quantum, curvature_factor, pass_count, revisit_fraction, inactive_fraction
     )
     return Choice(controller, rule, proximal, passes)
