@@ -13,10 +13,10 @@ from tests.simulation.scenario import Scenario
 WORKER_COUNT = 10
 
 
-def run_during_job(run_experiment):
+def run_during_job(run_experiment, seed=0):
     """Call run_experiment(simulation) during a job that does not end by itself."""
     scenario = Scenario(
-        0,
+        seed,
         worker_count=WORKER_COUNT,
         initial_partitions=("large",),
         loss="hinge",
@@ -83,7 +83,8 @@ def test_workers_that_find_a_new_leader_late_receive_blocks_at_once():
     run_during_job(delay_two_workers)
 
 
-def test_new_leader_does_not_mistake_other_workers_for_the_previous_owners():
+@pytest.mark.parametrize("seed", [0, 5, 12, 16])
+def test_new_leader_does_not_mistake_other_workers_for_the_previous_owners(seed):
     async def delay_three_owners(simulation):
         cluster = simulation.cluster
         workers = cluster.list_machines("worker")
@@ -98,7 +99,7 @@ def test_new_leader_does_not_mistake_other_workers_for_the_previous_owners():
         counts = await count_included_workers(simulation, 2)
         assert counts == [WORKER_COUNT - 3, WORKER_COUNT]
 
-    run_during_job(delay_three_owners)
+    run_during_job(delay_three_owners, seed)
 
 
 def test_workers_neither_poll_nor_read_the_store_during_an_election():

@@ -31,6 +31,7 @@ class Member:
     has_exited: bool = False  # Whether it has refused a connection since its last heartbeat.
     last_answered_time: float = 0.0  # Of the last heartbeat that followed a received reply.
     block_keys: bytes = b""
+    has_sent_keys: bool = False  # A heartbeat omits them if the last leader had this address.
 
 
 class Membership:
@@ -64,7 +65,7 @@ class Membership:
         if member.identity != identity:
             member.identity, member.sent_byte_count = identity, 0
         if heartbeat.block_keys is not None:
-            member.block_keys = heartbeat.block_keys
+            member.block_keys, member.has_sent_keys = heartbeat.block_keys, True
         self._record_interval(self.time - member.last_heartbeat_time)
         member.last_heartbeat_time, member.load = self.time, heartbeat.load
         member.received_byte_count = heartbeat.received_byte_count

@@ -283,7 +283,8 @@ class WorkerPool:
             for worker_id, identity in sorted(membership.list_available_nodes("worker").items())
             if worker_id not in self.workers
             and identity not in self._failed_workers
-            and self._is_live(membership.members[worker_id])
+            and self._is_live(member := membership.members[worker_id])
+            and (member.has_sent_keys or membership.time > FAILOVER_SECONDS)
         }
         for worker_id in self._select_workers(candidates):
             identity = candidates[worker_id]
