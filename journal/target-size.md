@@ -172,3 +172,11 @@ The audit of the first refresh, on the workers, had not ended after 8 minutes, o
 | Readers | 5.7 | 9 core-seconds each |
 
 Without any tail this refresh would take about 44 s, so 30 s needs a faster pass and overlapping phases too.
+
+## Questions for run 4
+
+The divergence has been reproduced in process and fixed, the audit has been restructured, and races start earlier. A quarter of the rows is the smallest cluster with each worker's full load and real links.
+
+1. Do three consecutive refreshes certify in one pass each, and how long is their tail?
+2. Do 12 of 16 workers hold the job after a preemption?
+3. Does the audit end, within 32 GB?
