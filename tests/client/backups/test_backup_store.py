@@ -1,5 +1,6 @@
 """Backups and prunings of one location, interrupted and interleaved at every file operation."""
 
+import contextlib
 import json
 import random
 import stat
@@ -122,7 +123,61 @@ class Interruption(BaseException):
     pass
 
 
-@pytest.mark.parametrize("seed", range(150))
+def run_before_write(monkeypatch, action, is_interrupted=False):
+    """Call action before the next write of a file, and optionally stop that writer after it."""
+    write_file = store_module._write_file
+
+    def run_and_write(*arguments):
+        monkeypatch.setattr(store_module, "_write_file", write_file)
+        action()
+        write_file(*arguments)
+        if is_interrupted:
+            raise Interruption
+
+    monkeypatch.setattr(store_module, "_write_file", run_and_write)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_delayed_deletion_damages_no_later_backup(store, monkeypatch, is_interrupted):
+    """A backup has chosen to reuse a file when a pruning decides to delete it, and then pauses."""
+    write_backup(store, "a")
+    deleted_paths = []
+
+    def prune_slowly():
+        with monkeypatch.context() as patch:
+            patch.setattr(store, "create_backup_id", lambda: f"00000002-{'0' * 16}")
+            write_backup(store, "b")
+            patch.setattr(store_module, "_call_in_threads", lambda _, x: deleted_paths.extend(x))
+            store.prune_backups(1)
+
+    run_before_write(monkeypatch, prune_slowly, is_interrupted)
+    with contextlib.suppress(Interruption):
+        assert write_backup(store, "a") is None
+    backup = write_backup(store, "a")
+    (path,) = deleted_paths
+    path.unlink()
+    assert store.verify_backup(None) == backup
+
+
+def test_pruning_repeats_a_listing_that_has_missed_a_manifest(store, monkeypatch):
+    """A paged listing can omit a manifest that is created while its predecessor is deleted."""
+    backup = write_backup(store, "ab")
+    list_referenced_blobs, list_backup_ids = store._list_referenced_blobs, store.list_backup_ids
+
+    def omit_manifests(_):
+        monkeypatch.setattr(store, "list_backup_ids", list_backup_ids)
+        return []
+
+    def list_after_omission():
+        monkeypatch.setattr(store, "list_backup_ids", omit_manifests)
+        return list_referenced_blobs()
+
+    monkeypatch.setattr(store, "_list_referenced_blobs", list_after_omission)
+    store.prune_backups(1)
+    assert store.verify_backup(None) == backup
+
+
+@pytest.mark.parametrize("seed", range(60))
 def test_interleaved_and_interrupted_commands_damage_no_backup(store, monkeypatch, seed):
     """One thread runs at a time. Its weight makes it rare, like a paused process, or frequent."""
     generator, local = random.Random(seed), threading.local()

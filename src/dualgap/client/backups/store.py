@@ -155,6 +155,9 @@ class BackupStore:
         """Return None if a later backup was completed first, and a pruning has deleted this one."""
         with contextlib.suppress(NotFoundError):
             backup = self._describe_backup(backup_id, self.list_blob_sizes())
+            if isinstance(directory := self.location / "blobs", Path):
+                with translate_errors(directory, "write"):
+                    sync_directory(directory)
             _write_file(self._get_manifest_path(backup_id, "complete"), b"")
             if backup_id in self.list_backup_ids("json"):
                 return backup
@@ -291,11 +294,16 @@ def _write_file(path: Location, content: Buffer) -> None:
             os.fsync(stream.fileno())
         with contextlib.suppress(FileNotFoundError):  # A pruning has deleted the backup.
             temporary_path.replace(path)
-        sync_directory(path.parent)
+        _sync_manifest_directory(path)
 
 
 def _delete_file(path: Location) -> None:
     with translate_errors(path, "delete"), contextlib.suppress(FileNotFoundError):
         path.unlink()
-        if isinstance(path, Path) and path.parent.name == "manifests":
-            sync_directory(path.parent)
+        _sync_manifest_directory(path)
+
+
+def _sync_manifest_directory(path: Location) -> None:
+    """The directory of the blobs is synced only once, in complete_backup."""
+    if isinstance(path, Path) and path.parent.name == "manifests":
+        sync_directory(path.parent)
