@@ -136,7 +136,9 @@ def test_backup_and_restore_under_faults_give_one_committed_state(seed, store, m
         await simulation.client.send_request(api.ListJobs())
 
     simulation.run_scenario(run_restore)
-    first = next(state for state in history.states if remove_cluster_state(state.root) != Root())
+    states = [*history.states, *history.candidates.values()]
+    assert states[-1].root.datasets == expected.root.datasets
+    first = next(state for state in states if remove_cluster_state(state.root) != Root())
     assert remove_cluster_state(first.root) == remove_cluster_state(expected.root)
 
 
