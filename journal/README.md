@@ -61,6 +61,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | File | Subject | Status |
 |---|---|---|
 | [partial-partitions.md](partial-partitions.md) | Leaders and links that answer, but make no progress | Current |
+| [online-backup.md](online-backup.md) | Backups of a running cluster, pruning without a lock, and a restore as one commit | Current |
 | [blob-storage.md](blob-storage.md) | Pack files and hedged reads | Current |
 | [replica-limits.md](replica-limits.md) | Two limits of replication | Current |
 | [one-durability-protocol.md](one-durability-protocol.md) | The witness protocol, for etcd and SQLite | Current |
