@@ -46,7 +46,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 
 | File | Subject | Status |
 |---|---|---|
-| [backup-passes.md](backup-passes.md) | Forecasts from progress, and backup tasks that take steps | Current |
+| [backup-passes.md](backup-passes.md) | Forecasts from progress, and backup tasks that take steps | Current, with the changes of tail.md |
+| [tail.md](tail.md) | Races at the target size, a model with its costs, moves between jobs, and loads after a preemption | Current |
 | [tasks.md](tasks.md) | The deadline of an attempt, and backup tasks for a late worker's rows | Backup tasks for scans are current. Time limits: replaced by backup-passes.md |
 | [shares.md](shares.md) | Shares, evictions, spare copies and which blocks move | Current, except for the early move from 16 owners on: backup-passes.md |
 | [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Stripes are current; the rest is replaced by shares.md and tasks.md |
