@@ -36,6 +36,18 @@ def test_directory_is_deleted_after_a_kill_during_the_start(tmp_path, function_n
     wait_until(lambda: not any(tmp_path.iterdir()))
 
 
+def test_stop_deletes_a_file_that_is_created_during_the_deletion(monkeypatch):
+    def create_file_before_removal(path, **options):
+        if path == cluster.directory and pending_names:
+            (path / pending_names.pop()).touch()
+        remove_directory(path, **options)
+
+    remove_directory, pending_names = os.rmdir, ["metadata.sqlite3-lock"]
+    with LocalCluster.start(None, 1) as cluster:
+        monkeypatch.setattr(os, "rmdir", create_file_before_removal)
+    assert not pending_names and not cluster.directory.exists()
+
+
 def test_stop_keeps_a_copy_of_a_temporary_cluster(tmp_path):
     with LocalCluster.start(None, 1) as cluster:
         cluster.kill_nodes([node.node_id for node in cluster.nodes])

@@ -1,5 +1,6 @@
 """A temporary directory that not even SIGKILL leaves behind."""
 
+import errno
 import secrets
 import shutil
 import subprocess
@@ -10,6 +11,18 @@ from pathlib import Path
 
 # The background job is neither a child of the caller nor in its session.
 _GUARD_SCRIPT = 'exec 3<&0; { read -r line <&3 || rm -rf -- "$0"; } &'
+
+
+def delete_directory(path: Path) -> None:
+    """The SQLite writer of a killed node completes its write, and may create files meanwhile."""
+    while True:
+        try:
+            return shutil.rmtree(path)
+        except OSError as error:
+            if error.errno not in (errno.ENOTEMPTY, errno.ENOENT):
+                raise
+            if not path.exists():
+                return None
 
 
 @contextmanager

@@ -15,7 +15,6 @@ import gc
 import itertools
 import math
 import os
-import shutil
 import sys
 import threading
 import traceback
@@ -23,6 +22,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from dualgap.cluster.child_processes import close_inherited_descriptors
+from dualgap.cluster.guarded_directory import delete_directory
 from dualgap.cluster.layout import (
     LOG_DIRECTORY,
     Layout,
@@ -209,7 +209,7 @@ def _supervise_nodes(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
         if layout.owner and not is_process_running(layout.owner):
             kill_process_groups(node.process for node in nodes)
             if layout.is_temporary:
-                shutil.rmtree(directory, ignore_errors=True)
+                delete_directory(directory)
 
 
 if __name__ == "__main__":

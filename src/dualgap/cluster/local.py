@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import shutil
 import socket
 import subprocess
 import time
@@ -14,7 +13,11 @@ from typing import Self
 
 from dualgap.cluster.child_processes import start_module
 from dualgap.cluster.data_directory import restrict_directory
-from dualgap.cluster.guarded_directory import create_guarded_directory, guard_directory
+from dualgap.cluster.guarded_directory import (
+    create_guarded_directory,
+    delete_directory,
+    guard_directory,
+)
 from dualgap.cluster.layout import (
     LAYOUT_FILE,
     LOG_DIRECTORY,
@@ -281,7 +284,7 @@ class LocalCluster:
                     deletions.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
                 kill_process_groups(node.process for node in layout.nodes)
             if layout.is_temporary:
-                shutil.rmtree(self.directory)
+                delete_directory(self.directory)
 
     def _drain_removed_workers(self, previous: Layout) -> None:
         """Let imports omit those workers, and end the drain of each one that has returned.
