@@ -339,7 +339,8 @@ def test_retried_training_attaches_to_its_active_job_unless_the_rows_have_change
 ):
     command, blocker = f"train {source} --model NAME", f"{unique_name}-blocker"
     assert run_command(IMPORT) == 0
-    shared_client.submit_job(create_job_options(blocker, "source-rows", blocker, **ENDLESS_OPTIONS))
+    options = create_job_options(blocker, "source-rows", blocker, priority=1, **ENDLESS_OPTIONS)
+    shared_client.submit_job(options)
     try:
         with fail_request(api.GetJob, is_applied=False):
             assert run_command(command) == 4

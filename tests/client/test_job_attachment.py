@@ -12,7 +12,7 @@ from tests.coordinator.web.helpers import ENDLESS_OPTIONS
 
 @pytest.fixture
 def submit_job(shared_client, unique_name):
-    """The submitted jobs stay queued behind an endless one."""
+    """The submitted jobs stay queued behind an endless one with a higher priority."""
 
     def submit_job(suffix, **options):
         options = create_job_options(unique_name, unique_name, f"{unique_name}-{suffix}", **options)
@@ -20,7 +20,8 @@ def submit_job(shared_client, unique_name):
 
     blocker = f"{unique_name}-blocker"
     shared_client.import_matrix(blocker, *create_problem())
-    shared_client.submit_job(create_job_options(blocker, blocker, blocker, **ENDLESS_OPTIONS))
+    options = create_job_options(blocker, blocker, blocker, priority=1, **ENDLESS_OPTIONS)
+    shared_client.submit_job(options)
     yield submit_job
     for job in reversed(shared_client.list_jobs()):
         if job.is_active and job.options.model in (unique_name, blocker):

@@ -65,7 +65,8 @@ def test_damage_to_mapped_files_costs_only_time(cluster, unique_name, fault):
     cluster, client = cluster
     worker = find_worker(cluster)
     cluster.restart_nodes([worker.node_id])
-    worker, expected = find_worker(cluster), client.train_model(f"{unique_name}-0", "first")
+    worker = find_worker(cluster)
+    expected = client.train_model(f"{unique_name}-0", "first", gap=1e-5)
     assert str(worker.data_directory / "cache") in Path(f"/proc/{worker.pid}/maps").read_text()
     for path in list_files(worker):
         with path.open("r+b") as file:
@@ -77,8 +78,9 @@ def test_damage_to_mapped_files_costs_only_time(cluster, unique_name, fault):
                 file.truncate(size // 2)
     if fault == "deleted":
         shutil.rmtree(worker.data_directory / "cache")
-    version = client.train_model(unique_name, "first")
-    assert version.primal == pytest.approx(expected.primal, rel=2e-4)
+    version = client.train_model(unique_name, "first", gap=1e-5)
+    # The steps depend on timing, so only the gaps bound the difference between two jobs.
+    assert -expected.gap <= version.primal - expected.primal <= version.gap <= 1e-5
     assert client.audit_version(unique_name).is_match
     assert worker.is_running
     assert ("cache_read_failed" in worker.log_path.read_text()) or fault == "deleted"
