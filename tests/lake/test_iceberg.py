@@ -207,3 +207,19 @@ def test_ambiguous_or_absent_snapshot_is_refused(require_refusal, table, tmp_pat
     require_refusal("belongs to a later table")
     path.write_text("{}")
     require_refusal("pyiceberg cannot read")
+
+
+def test_truncated_manifest_is_refused(require_refusal, table):
+    table.append(create_rows(0))
+    table.append(create_rows(100))
+    snapshot = table.current_snapshot()
+    for location in (snapshot.manifests(table.io)[0].manifest_path, snapshot.manifest_list):
+        path = Path(location.removeprefix("file://"))
+        content = path.read_bytes()
+        header_length = content.index(content[-16:]) + 16
+        for length in (0, header_length, header_length + 2, len(content) - 1):
+            path.write_bytes(content[:length])
+            require_refusal(f"{path.name} is truncated")
+        path.write_bytes(content)
+    table.delete()
+    require_refusal("has no rows")

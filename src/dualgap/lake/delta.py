@@ -82,7 +82,7 @@ def list_snapshot(path: Location, version: int | None, root: Location | None) ->
             )
         )
     return TableListing(
-        Snapshot("delta", str(path), str(metadata.id), table.version()),
+        Snapshot("delta", str(path.resolve()), str(metadata.id), table.version()),
         create_schema(schema, table.schema().to_json(), MAPPING_MODES[mode.lower()]),
         tuple(files),
     )

@@ -3,6 +3,7 @@
 import io
 import re
 from collections.abc import Iterable, Iterator
+from types import SimpleNamespace
 from typing import Any
 
 import pyarrow as pa
@@ -32,6 +33,7 @@ from dualgap.lake.snapshots import (
 # v3.metadata.json without a catalog, and 00003-UUID.metadata.json with one.
 METADATA_NAME = re.compile(r"v?(\d+)(-.*)?(\.gz)?\.metadata\.json")
 DELETE_KINDS: dict[FileFormat, Any] = {FileFormat.PARQUET: "parquet", FileFormat.PUFFIN: "puffin"}
+AVRO_MARKER_BYTE_COUNT = 16
 METADATA_REMEDY = "name the metadata file that the catalog has for the table"
 
 
@@ -43,6 +45,7 @@ class _TableFiles:
 
     def __init__(self, directory: TableDirectory, stated_location: str) -> None:
         self.directory, self._prefix = directory, f"{stated_location.rstrip('/')}/"
+        self.byte_counts: dict[str, int] = {}
 
     def locate_file(self, path: str) -> Location:
         """The table may be mounted at another path than its writer's, or have been copied."""
@@ -51,17 +54,21 @@ class _TableFiles:
     def format_name(self, path: str) -> str:
         return self.directory.format_name(self.locate_file(path))
 
-    def new_input(self, location: str) -> "_InputFile":
-        return _InputFile(self.locate_file(location))
+    def new_input(self, location: str) -> Any:
+        """Read an Avro file. pyiceberg would take the end of a truncated one for its last entry."""
+        content = _read_content(path := self.locate_file(location))
+        if location in self.byte_counts:
+            is_complete = len(content) == self.byte_counts[location]
+        else:  # One marker ends the header and each block. A manifest list has no stated size.
+            is_complete = bool(content) and content.count(content[-AVRO_MARKER_BYTE_COUNT:]) > 1
+        if not is_complete:
+            raise InvalidInputError(f"{path.name} is truncated or corrupt")
+        return SimpleNamespace(location=location, open=lambda **_: io.BytesIO(content))
 
 
-class _InputFile:
-    def __init__(self, path: Location) -> None:
-        self._path, self.location = path, str(path)
-
-    def open(self, seekable: bool = True) -> io.BytesIO:
-        with self._path.open("rb") as file:
-            return io.BytesIO(file.read())
+def _read_content(path: Location) -> bytes:
+    with path.open("rb") as file:
+        return file.read()
 
 
 def list_snapshot(path: Location, snapshot_id: int | None, root: Location | None) -> TableListing:
@@ -81,6 +88,10 @@ def list_snapshot(path: Location, snapshot_id: int | None, root: Location | None
     schema = scan.projection()
     if names := [item.name for item in index_by_id(schema).values() if _has_default(item)]:
         raise create_feature_error(f"initial default values (in the columns {', '.join(names)})")
+    if snapshot.summary and snapshot.summary.get("total-data-files") == "0":
+        raise InvalidInputError(f"snapshot {snapshot.snapshot_id} has no rows")
+    manifests = snapshot.manifests(files)
+    files.byte_counts = {item.manifest_path: item.manifest_length for item in manifests}
     try:
         tasks = list(scan.plan_files())
     except ValueError as error:
@@ -105,8 +116,9 @@ def list_snapshot(path: Location, snapshot_id: int | None, root: Location | None
         }
         return _create_data_file(files, str(metadata.table_uuid), task, values)
 
+    location = str(directory.path.resolve())
     return TableListing(
-        Snapshot("iceberg", str(directory.path), str(metadata.table_uuid), snapshot.snapshot_id),
+        Snapshot("iceberg", location, str(metadata.table_uuid), snapshot.snapshot_id),
         create_schema(arrow_schema, schema.model_dump_json(), "id", mapped_names),
         tuple(map(convert_task, reversed(tasks))),  # The newest manifest is the first.
     )
@@ -147,7 +159,7 @@ def _list_mapped_names(fields: Iterable[Any]) -> Iterator[tuple[int, str]]:
 
 
 def _read_metadata(directory: TableDirectory, path: Location) -> Any:
-    stream = _InputFile(directory.require_inside(path)).open()
+    stream = io.BytesIO(_read_content(directory.require_inside(path)))
     try:
         return FromByteStream.table_metadata(stream, "utf-8", Compressor.get_compressor(path.name))
     except ValidationError as error:
