@@ -6,6 +6,7 @@ import uuid
 from datetime import date, datetime
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,6 +15,7 @@ from pyiceberg.types import DoubleType, LongType, StringType
 
 from dualgap import ReadOptions
 from dualgap.errors import InvalidInputError
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.lake.support import (
     START_TIME,
     add_delete_file,
@@ -223,3 +225,19 @@ def test_truncated_manifest_is_refused(require_refusal, table):
         path.write_bytes(content)
     table.delete()
     require_refusal("has no rows")
+
+
+@mark_known_issue("uncommitted-iceberg-metadata")
+def test_directory_does_not_stand_for_an_uncommitted_write(shared_client, unique_name, table):
+    table.append(create_rows(0))
+    committed_path = get_metadata_path(table)
+    with (
+        mock.patch("sqlalchemy.orm.Session.commit", side_effect=ConnectionError),
+        pytest.raises(ConnectionError),
+    ):
+        table.append(create_rows(100))
+    assert get_metadata_path(table.refresh()) == committed_path
+    assert len(shared_client.import_files(unique_name, committed_path).partitions) == 1
+    result = shared_client.import_files(unique_name, committed_path.parents[1], replace=True)
+    if result.added:
+        raise KnownIssueError
