@@ -14,7 +14,7 @@ The first guess was that backup tasks start too late and cost too much. The logs
 | Three races in the statistics had 13 tasks each, of 9 blocks. Each took as long as an owner with 119 | The cost is per shard, and three tasks queued on each worker | A task has at least as much other work as its 1 ms per shard |
 | The slow owner's race was the third | A late preparation did not lengthen the forecast of the other stages | It does, in proportion to the delay |
 | One backup task ended 4 s after its twelve siblings | Its timeout was twice the longest one | 1.5 times the median of its owner's tasks, once half have ended |
-| One machine needed 1.3 to 1.9 times the median in twelve attempts in a row. Its share fell after ten, and that round took 59 s | Delays must add up to a deadline, and a move makes every receiver number its features again | [Moves between jobs](#moves-between-jobs) |
+| One machine needed 1.2 to 1.9 times the median in twelve full attempts in a row. Only then did its share fall, in a round of 59 s | Delays must add up to a deadline, and a move makes every receiver number its features again | [Moves between jobs](#moves-between-jobs) |
 
 Forecasts also start after 2 s of rows instead of half of them, and start at most twice the limit of concurrent races in one attempt. A worker runs two backup tasks at a time, so that one loads while the other computes.
 
@@ -36,7 +36,7 @@ The last row is the second run's failure, and shows no cascade. 64 local workers
 
 The changes came in this order, and the figures are the pass's with 3 slow workers of 64. No exemption, earlier forecasts and the estimates of overdue stages: 24.8, 31.7. The encoding's progress: 24.0, 29.0.
 Measuring only those backup tasks that started on an idle worker lowered the worst pass of 16 workers from 34 to 29 s, because tasks beside a pass had raised the threshold to 13 s.
-The number of tasks gave all of the statistics' gain that was not due to the earlier race; the two were not separated. A required gain of 0.25 or 0.6 medians instead of 0.4 changed the mean by 0.1 s.
+In the statistics, the fewer tasks and the earlier races were not measured separately. A required gain of 0.25 or 0.6 medians instead of 0.4 changed the mean by 0.1 s.
 
 **The aim of the median plus 5% is out of reach of backup tasks.** The slowest of 64 healthy machines already needs 1.45 medians. Beyond that, a worker that becomes slow shortly before its end costs the detection and one whole backup task.
 

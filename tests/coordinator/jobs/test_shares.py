@@ -383,6 +383,41 @@ def test_blocks_of_a_slightly_slow_worker_move_between_long_jobs(
     experiment.simulation.run_scenario(run_jobs)
 
 
+@pytest.mark.parametrize("fault", [None, "worker", "leader"])
+@pytest.mark.parametrize("delay", [0.0, 0.02, 0.5])
+def test_warm_job_may_start_while_blocks_move(experiment, monkeypatch, delay, fault):
+    """The simulator verifies the second job's duals and gap."""
+
+    def delay_messages(source, target, name):
+        if name == "MoveBlocks":
+            targets.append(target)
+            return delay * (len(targets) % 2)
+        return delay * (bool(targets) and name == "ReadExtents" and source.startswith("worker"))
+
+    async def run_jobs():
+        cluster = experiment.cluster
+        for machine in cluster.list_machines("worker"):
+            machine.loop.slowdown_factor = 20
+        experiment.machine.loop.slowdown_factor = 32
+        cluster.bus.rules.append(delay_messages)
+        await experiment.run_job("first", gap=0.002)
+        await wait_until(lambda: targets)
+        if fault:
+            (leader,) = cluster.list_leaders()
+            machine = leader if fault == "leader" else cluster.machines[targets[-1]]
+            machine.begin_outage(loses_power=False)
+            machine.end_outage()
+        options = JobOptions("second", "first", ("window",), gap=0.001, warm_start=True)
+        await experiment.simulation.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: not experiment.states[-1].find_job("second").is_active)
+        assert experiment.states[-1].find_job("second").state == "certified"
+        assert len(experiment.evicted_ids) <= (fault == "worker")
+
+    targets = []
+    assume_long_passes(monkeypatch)
+    experiment.simulation.run_scenario(run_jobs)
+
+
 def test_evicted_worker_takes_part_in_every_later_job(experiment):
     def delay_requests(source, target, name):
         return 5.0 * ((target, name) == ("worker-0", "RunAttempt"))
