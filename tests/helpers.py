@@ -29,4 +29,5 @@ def wait_until(
 def require_tight_primal(version, objective, tolerance=1e-9, loss="logistic"):
     """The primal of a calibrated model is a bound, which exceeds its objective in third order."""
     max_excess = 0.01 * version.target_gap if loss == "logistic" else 0.0
-    assert -tolerance <= version.primal - objective <= tolerance + max_excess
+    excess = version.primal - objective
+    assert -tolerance <= excess <= tolerance + max_excess, f"{excess=}, {max_excess=}"
