@@ -32,6 +32,8 @@ class Preset(FaultSchedule):
     worker_ids_per_row: float = 2.45
     link_megabytes: float = 130.0
     small_model_priority: int = -1
+    # Stands for the hour between two refreshes, in which an idle cluster moves and copies blocks.
+    idle_seconds: float = 0.0
 
     @property
     def replica_count(self) -> int:

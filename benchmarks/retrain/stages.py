@@ -42,7 +42,8 @@ class Benchmark:
 
     def run_stage(self, stage: str) -> None:
         self._wait_until(self._is_cluster_complete, "the start of all nodes and readers")
-        time.sleep(REPORT_DELAY_SECONDS)
+        idle_seconds = self._preset.idle_seconds if stage in REFRESH_STAGES else 0
+        time.sleep(REPORT_DELAY_SECONDS + idle_seconds)
         self._monitor.pop_measurements()
         result: Result = {"stage": stage, "phases": []}
         self.results.append(result)
