@@ -15,7 +15,7 @@ from dualgap.schema.specification import FeatureSpecification
 @pytest.fixture
 def import_like_second_release(shared_client, unique_name, monkeypatch):
     class ReleasedRequest:
-        def __new__(cls, dataset, specification, partitions, write_sequence, identities, expiry):
+        def __new__(cls, dataset, specification, partitions, write_sequence, *_):
             fields = {"unterminated_length": None, "row_identity": None, "stated_feature_count": 0}
             partitions = tuple(structs.replace(part, **fields) for part in partitions)
             if specification.vector_column:  # The content digest did not cover it.
