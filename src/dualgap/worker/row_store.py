@@ -14,7 +14,7 @@ from dualgap.checkpoints.duals import DualArray, read_duals
 from dualgap.errors import MemoryFullError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import run_blocking
-from dualgap.solver.kernels.threads import ONE_THREAD, Threads
+from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import PackedBlock
 from dualgap.solver.local.compact_duals import (
     AnyDuals,
@@ -239,11 +239,12 @@ class RowStore:
             parts += [DualGroup(group.worker_id, group.chain[-1:], tuple(known))] * bool(known)
             parts += [DualGroup(group.worker_id, group.chain, others)] * bool(others)
             initial |= known
-        duals = await read_duals(self._blobs, parts, blocks, READ_TIMEOUT, initial)
+        threads = Threads(self.threads.count)  # Those of the solver may be in a pass.
+        duals = await read_duals(self._blobs, parts, blocks, READ_TIMEOUT, initial, threads)
 
         def merge_blocks(block_ids: Sequence[int]) -> DualArray:
             parts = list(map(duals.pop, block_ids))
-            values = compact_duals(concatenate_duals(parts), ONE_THREAD)
+            values = compact_duals(concatenate_duals(parts), threads)
             starts = [0, *accumulate(map(len, parts))]
             return DualArray([blocks[item].key for item in block_ids], starts, values)
 
