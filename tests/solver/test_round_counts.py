@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks.round_table import CASES, create_case_job, create_settings
 from benchmarks.simulation import count_rounds, generate_partitions
+from dualgap.synthetic.generator import GeneratorSettings
 
 pytestmark = pytest.mark.slow
 
@@ -31,6 +32,12 @@ def test_click_job_meets_its_target_and_a_warm_start_is_faster(case):
     assert cold_count <= case.target_round_count
     max_fraction = 0.7
     assert train_job(case, new_window, cold)[1] <= max_fraction * cold_count
+
+
+def test_margin_of_a_weak_lasso_does_not_oscillate_at_a_small_rho():
+    partitions = generate_partitions(GeneratorSettings(800_000, 10_000, 16, 1, schema="criteo"))
+    case = dataclasses.replace(CASES[7], l1=0.3)
+    assert count_rounds(create_case_job(case, dict(enumerate(partitions)), 8), 40) <= 40
 
 
 def test_model_of_unrelated_rows_costs_a_warm_start_few_rounds():

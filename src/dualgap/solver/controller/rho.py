@@ -26,6 +26,8 @@ _MAX_PEAK = 2.5
 # Without the cycle, hessian_fraction is halved where F is this multiple of the target gap, and
 # vanishes below Tuning.residual_fraction.
 _HALVING_RATIO = 15.0
+# The lower limit of hessian_fraction is halved where F is below its part by this factor.
+_HALVING_SURPLUS = 10.0
 # A full peak requires that F fell by this factor in a cycle, or is this multiple of the movements.
 _FULL_PEAK_DECREASE, _FULL_PEAK_RATIO = 16.0, 8.0
 # The limits of the change of log(rho_scale). Its gain halves in _GAIN_HALF_LIFE steps, and falls
@@ -97,6 +99,16 @@ def compute_min_fraction(problem: Problem, rho_scale: float) -> float:
     """
     is_needed = problem.method == "anchored" and problem.has_large_sparse_values
     return is_needed * compute_unit_fraction(problem, rho_scale)
+
+
+def compute_limit_factor(problem: Problem, step_count: int, row_residual: float) -> float:
+    """Return the factor of the lower limit of hessian_fraction.
+
+    That limit reduces F, but raises the errors of v in the frequent features, which grow with the
+    rows. The first F is that of duals which were derived from the model.
+    """
+    surplus = Tuning(problem).residual_fraction * problem.target_gap / row_residual
+    return 1 / (1 + surplus / _HALVING_SURPLUS) if problem.is_large and step_count > 1 else 1.0
 
 
 def record_cycle_residual(last_residual: float, step_count: int, signals: Signals) -> float:

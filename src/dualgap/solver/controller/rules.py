@@ -61,6 +61,13 @@ class Choice(NamedTuple):
     passes: PassParameters
 
 
+class _Factors(NamedTuple):
+    """hold_fraction is that of AnchorRule. limit multiplies the lower limit of hessian_fraction."""
+
+    hold_fraction: float = 0.0
+    limit: float = 1.0
+
+
 def plan_statistics(problem: Problem) -> Choice:
     """Return the settings under which the shards measure the complete statistics."""
     proximal = ProximalParameters(
@@ -84,7 +91,7 @@ def start_controller(
         margin_norm=columns.margin_norm,
         precision=create_precision(problem, columns.square_sum, columns.column_count),
     )
-    return _choose_settings(problem, controller, 0.0, thread_count)
+    return _choose_settings(problem, controller, _Factors(), thread_count)
 
 
 def update_controller(
@@ -105,6 +112,8 @@ def update_controller(
             change = max(0.0, change)
     step = safeguard.step_count
     min_error = min(controller.min_error, error)
+    # At a small rho, a wider margin raises the next norm by a multiple, so both would oscillate.
+    margin_norm = max(signals.margin_norm, controller.margin_norm * (error < problem.target_gap))
     # The rounding error of F must not stop the refinement of the grids.
     error = max(0.0, row - EPSILON * problem.constant_loss)
     error += signals.movement + signals.dual_movement
@@ -113,13 +122,14 @@ def update_controller(
         rho.choose_hessian_fraction(problem, controller.cycle_residual, step, min_error, signals),
         rho.record_cycle_residual(controller.cycle_residual, step, signals),
         min_error,
-        signals.margin_norm,
+        margin_norm,
         tuning.local_momentum * step / (step + _MOMENTUM_DELAY),
         refine_precision(problem, controller.precision, gap, error, signals.rounding_residual),
         safeguard,
         min_objective,
     )
-    return _choose_settings(problem, controller, hold_fraction, thread_count)
+    factors = _Factors(hold_fraction, rho.compute_limit_factor(problem, step, row))
+    return _choose_settings(problem, controller, factors, thread_count)
 
 
 def count_passes(problem: Problem) -> int:
@@ -128,7 +138,7 @@ def count_passes(problem: Problem) -> int:
 
 
 def _choose_settings(
-    problem: Problem, controller: Controller, hold_fraction: float, thread_count: int
+    problem: Problem, controller: Controller, factors: _Factors, thread_count: int
 ) -> Choice:
     weight_resolution, drift_resolution = choose_resolutions(problem, controller.precision)
     proximal = plan_statistics(problem).proximal._replace(
@@ -138,7 +148,7 @@ def _choose_settings(
     if problem.has_large_sparse_values:
         quantum = 1  # No REPAIR step removes the rounding errors of those columns.
     if problem.method == "anchored":
-        return _choose_anchored_settings(problem, controller, hold_fraction, proximal, quantum)
+        return _choose_anchored_settings(problem, controller, factors, proximal, quantum)
     # |w|_1 <= constant_loss / l1, so this l2 moves the optimum by less than the target gap.
     l2 = problem.l2 or (
         problem.target_gap * (problem.l1 / problem.constant_loss) ** 2 / problem.weight_sum
@@ -152,7 +162,7 @@ def _choose_settings(
 def _choose_anchored_settings(
     problem: Problem,
     controller: Controller,
-    hold_fraction: float,
+    factors: _Factors,
     proximal: ProximalParameters,
     quantum: int,
 ) -> Choice:
@@ -167,7 +177,7 @@ def _choose_anchored_settings(
     momentum_fraction = acceleration / (1 + (hessian_fraction / tuning.momentum_limit) ** 2)
     unit_fraction = rho.compute_unit_fraction(problem, controller.rho_scale)
     min_ratio = tuning.min_fraction_ratio / (1 + tuning.halving_row_count / problem.row_count)
-    hessian_fraction += acceleration * min_ratio * unit_fraction
+    hessian_fraction += acceleration * factors.limit * min_ratio * unit_fraction
     dense_fraction = (
         tuning.dense_rho * unit_fraction / max(_MIN_DENSE_ACCELERATION, acceleration) ** 2
     )
@@ -187,7 +197,7 @@ def _choose_anchored_settings(
     rule = AnchorRule(
         momentum=momentum_fraction * tuning.momentum,
         dense_momentum=momentum_fraction * tuning.dense_momentum,
-        hold_fraction=enabled * hold_fraction,
+        hold_fraction=enabled * factors.hold_fraction,
         average_rate=min(_MAX_AVERAGE_RATE, _AVERAGE_SCALE / (step + 1)),
         damping=enabled * tuning.anchor_damping * (1 + _STALL_DAMPING * (1 - acceleration)),
         relaxation=step_fraction,
