@@ -35,7 +35,16 @@ so an object gets a key only if it was 3 s old by the reader's clock. Local file
 - The Arrow stream of pandas omits a named index of consecutive integers, so a feature was lost. pyarrow cannot write the categories of Polars's stream as Parquet. Both are converted first.
 - Neither library writes deletion vectors or position deletes. The tests write them from the specifications, and compare with the libraries' own readers. No table of Spark, Flink or Trino was read, and none of Iceberg's format version 3.
 
-Equality deletes are refused: pyiceberg cannot plan them. An Iceberg directory without a catalog has [one ambiguity that is not detected](bugs/bug-uncommitted-iceberg-metadata.md).
+Equality deletes are refused: pyiceberg cannot plan them.
+
+## The directory of an Iceberg table
+
+With a catalog, a writer stores `00007-UUID.metadata.json` and then changes the catalog's pointer. Between the two, or after a crash there, the directory is the same as after a commit.
+The first design took the highest version, so that an hourly import need not ask the catalog, and could therefore mirror a write that was never committed. That is a wrong answer under default settings.
+Such a directory now needs `--snapshot`, or a version hint that names its newest file. The refusal has that file's path, and `import_table` takes pyiceberg's `Table`, so asking the catalog is one line.
+
+Without a catalog, a writer commits by renaming `UUID.metadata.json` to `v7.metadata.json`, so the highest version is committed, even if the hint lags. The first design had two more faults there: it took a temporary
+file whose UUID starts with 8 decimal digits (2%) for the highest version, and it kept reading `v7` after a catalog had registered the table and written `00000-UUID`.
 
 ## Measurements
 

@@ -1,6 +1,7 @@
 """A dataset has exactly the rows that pyiceberg's own reader returns."""
 
 import json
+import re
 import shutil
 import uuid
 from datetime import date, datetime
@@ -15,7 +16,6 @@ from pyiceberg.types import DoubleType, LongType, StringType
 
 from dualgap import ReadOptions
 from dualgap.errors import InvalidInputError
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.lake.support import (
     START_TIME,
     add_delete_file,
@@ -31,10 +31,10 @@ def table(tmp_path):
 
 
 @pytest.fixture
-def mirror_table(shared_client, unique_name, tmp_path):
+def mirror_table(shared_client, unique_name):
     def mirror_table(table, *options, snapshot=None):
-        result = shared_client.import_files(
-            unique_name, tmp_path / "logs/clicks", *options, replace=True, snapshot=snapshot
+        result = shared_client.import_table(
+            unique_name, table, *options, replace=True, snapshot=snapshot
         )
         expected = table.scan(snapshot_id=snapshot).to_arrow()
         require_rows(shared_client, unique_name, expected, *options)
@@ -45,10 +45,11 @@ def mirror_table(shared_client, unique_name, tmp_path):
 
 
 @pytest.fixture
-def require_refusal(shared_client, unique_name, tmp_path):
-    def require_refusal(message, **options):
+def require_refusal(shared_client, unique_name, table, tmp_path):
+    def require_refusal(message, is_directory=False, **options):
+        source = tmp_path / "logs/clicks" if is_directory else table
         with pytest.raises(InvalidInputError, match=message):
-            shared_client.import_files(unique_name, tmp_path / "logs/clicks", **options)
+            shared_client.import_table(unique_name, source, **options)
 
     return require_refusal
 
@@ -164,11 +165,12 @@ def test_file_without_field_ids_is_read_by_the_name_mapping(mirror_table, table,
 
 def test_copied_table_is_read_at_its_new_location(shared_client, unique_name, table, tmp_path):
     table.append(create_rows(0))
-    shared_client.import_files(unique_name, get_metadata_path(table))
+    shared_client.import_files(unique_name, f"file:{get_metadata_path(table)}")
     (tmp_path / "logs/clicks").rename(tmp_path / "copy")
-    result = shared_client.import_files(unique_name, tmp_path / "copy")
+    path = tmp_path / "copy/metadata" / get_metadata_path(table).name
+    result = shared_client.import_files(unique_name, path)
     assert (len(result.skipped), result.snapshot.location) == (1, str(tmp_path / "copy"))
-    shared_client.import_files(f"{unique_name}-copy", tmp_path / "copy")
+    shared_client.import_files(f"{unique_name}-copy", path)
     require_rows(shared_client, f"{unique_name}-copy", create_rows(0))
 
 
@@ -202,11 +204,11 @@ def test_ambiguous_or_absent_snapshot_is_refused(require_refusal, table, tmp_pat
     require_refusal("has no snapshot 0", snapshot=0)
     path = get_metadata_path(table)
     shutil.copy(path, failed := path.with_name(f"00001-{uuid.uuid4()}.metadata.json"))
-    require_refusal("2 metadata files have the highest version")
+    require_refusal("2 metadata files have the highest version", is_directory=True)
     failed.unlink()
     table.catalog.drop_table(table.name())
     create_iceberg_table(tmp_path, create_rows(0).schema)
-    require_refusal("belongs to a later table")
+    require_refusal("belongs to a later table", is_directory=True)
     path.write_text("{}")
     require_refusal("pyiceberg cannot read")
 
@@ -227,7 +229,6 @@ def test_truncated_manifest_is_refused(require_refusal, table):
     require_refusal("has no rows")
 
 
-@mark_known_issue("uncommitted-iceberg-metadata")
 def test_directory_does_not_stand_for_an_uncommitted_write(shared_client, unique_name, table):
     table.append(create_rows(0))
     committed_path = get_metadata_path(table)
@@ -237,7 +238,42 @@ def test_directory_does_not_stand_for_an_uncommitted_write(shared_client, unique
     ):
         table.append(create_rows(100))
     assert get_metadata_path(table.refresh()) == committed_path
-    assert len(shared_client.import_files(unique_name, committed_path).partitions) == 1
-    result = shared_client.import_files(unique_name, committed_path.parents[1], replace=True)
-    if result.added:
-        raise KnownIssueError
+    (newest_path,) = committed_path.parent.glob("00002-*.metadata.json")
+    directory = committed_path.parents[1]
+    with pytest.raises(InvalidInputError, match=f"only the catalog.*{re.escape(str(newest_path))}"):
+        shared_client.import_files(unique_name, directory)
+    shared_client.import_files(
+        unique_name, directory, snapshot=table.current_snapshot().snapshot_id
+    )
+    require_rows(shared_client, unique_name, create_rows(0))
+    assert len(shared_client.import_files(unique_name, committed_path).skipped) == 1
+
+
+def test_directory_without_a_catalog_has_its_highest_version(
+    shared_client, unique_name, require_refusal, table
+):
+    for start in (0, 100, 200):
+        table.append(create_rows(start))
+    directory = get_metadata_path(table).parent
+    paths = sorted(directory.glob("*.metadata.json"))
+    # The last writer has not renamed its temporary file, whose UUID may start with digits.
+    names = ["v8", "v9", "v10", "12345678-90ab-4def-8123-4567890abcde"]
+    for path, name in zip(paths, names, strict=True):
+        path.rename(directory / f"{name}.metadata.json")
+    (directory / "version-hint.text").write_text("9")  # It is written after the commit.
+    shared_client.import_files(unique_name, directory.parent)
+    require_rows(shared_client, unique_name, pa.concat_tables(map(create_rows, (0, 100))))
+    shutil.copy(directory / "v10.metadata.json", paths[0])  # A catalog has registered the table.
+    require_refusal("only the catalog", is_directory=True)
+
+
+@pytest.mark.parametrize("suffix", ["", ".metadata.json\n"])
+def test_version_hint_must_name_the_newest_file(
+    shared_client, unique_name, require_refusal, table, suffix
+):
+    table.append(create_rows(0))
+    path = get_metadata_path(table)
+    path.with_name("version-hint.text").write_text(path.name.partition(".")[0] + suffix)
+    assert len(shared_client.import_files(unique_name, path.parents[1]).added) == 1
+    table.append(create_rows(100))
+    require_refusal("only the catalog", is_directory=True)

@@ -188,12 +188,21 @@ def test_slower_import_does_not_restore_an_earlier_snapshot(
     require_rows(shared_client, unique_name, create_rows(100))
 
 
+def test_delta_table_object_stands_for_its_loaded_version(shared_client, unique_name, path):
+    table = DeltaTable(path.rename(path.with_name(f"{unique_name} clicks")))
+    write_deltalake(table, create_rows(100), mode="append")
+    assert shared_client.import_table(unique_name, table).snapshot.snapshot_id == 1
+    table.load_as_version(0)
+    shared_client.import_table(unique_name, table, replace=True)
+    require_rows(shared_client, unique_name, create_rows(0))
+
+
 def test_workers_and_client_store_the_same_partitions(shared_client, unique_name, path):
     add_deletion_vector(path, [1, 2])
     table = create_iceberg_table(path.with_name(f"{unique_name}-iceberg"), create_rows(0).schema)
     table.append(create_rows(0))
     add_delete_file(table, {next(iter(table.scan().plan_files())).file.file_path: [1, 2]})
-    for name in (unique_name, f"{unique_name}-iceberg/logs/clicks"):
+    for name in (unique_name, table.metadata_location.removeprefix(f"{path.parent.as_uri()}/")):
         shared_client.import_files(unique_name, name, on_workers=True, replace=True)
         require_rows(shared_client, unique_name, create_rows(0).take([0, *range(3, 60)]))
         assert len(shared_client.import_files(unique_name, path.parent / name).skipped) == 1

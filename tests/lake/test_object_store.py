@@ -23,10 +23,10 @@ from tests.lake.support import add_delete_file, add_deletion_vector, create_rows
 def import_prefix(bucket, run_on_cluster, unique_name, request):
     option = request.param
 
-    def import_prefix(options="", status=0):
+    def import_prefix(options="", status=0, uri=f"s3://logs/ads/{unique_name}"):
         """Return the row count, and the names of the objects that were requested."""
         bucket.requests.clear()
-        command = f"import s3://logs/ads/{unique_name} --dataset {unique_name} {option} {options}"
+        command = f"import {uri} --dataset {unique_name} {option} {options}"
         output = run_on_cluster(command, status)
         names = {path.rpartition("/")[2] for _, path in bucket.requests}
         return output if status else json.loads(output)["row_count"], names
@@ -67,10 +67,11 @@ def test_iceberg_table_is_mirrored(bucket, import_prefix, unique_name, tmp_path)
     table = catalog.create_table("logs.clicks", create_rows(0).schema, location)
     table.append(create_rows(0))
     add_delete_file(table, {next(iter(table.scan().plan_files())).file.file_path: [1, 2]})
-    assert import_prefix()[0] == 58
-    assert not select_data_files(import_prefix()[1])
+    assert table.metadata_location.rpartition("/")[2] in import_prefix("", 2)[0]
+    assert import_prefix(f"--snapshot {table.current_snapshot().snapshot_id}")[0] == 58
+    assert not select_data_files(import_prefix(uri=table.metadata_location)[1])
     table.append(create_rows(100))
-    row_count, names = import_prefix("--replace")
+    row_count, names = import_prefix("--replace", uri=table.metadata_location)
     assert (row_count, len(select_data_files(names))) == (118, 1)
 
 

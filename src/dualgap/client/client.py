@@ -186,9 +186,13 @@ class Client:
         """Add a DataFrame of pandas or Polars, a dict of columns, or an Arrow table or stream.
 
         It becomes the partition called name, as its Parquet file would with import_files, and
-        passes through such a file in the temporary directory. table may also be the path of a
-        Delta Lake or Iceberg table, to which snapshot applies.
+        passes through such a file in the temporary directory. table may also be a Table of
+        pyiceberg, a DeltaTable or the path of either, to which snapshot applies.
         """
+        if hasattr(table, "metadata_location"):
+            table = table.metadata_location
+        elif hasattr(table, "table_uri"):
+            table, snapshot = table.table_uri, table.version() if snapshot is None else snapshot
         if isinstance(table, str | PathLike):
             return self.import_files(
                 dataset,

@@ -230,7 +230,9 @@ AnyLocation = str | os.PathLike[str] | RemotePath
 def parse_location(location: AnyLocation) -> Location:
     if isinstance(location, RemotePath):
         return location
-    if not (match := URI.fullmatch(os.fspath(location))):
+    # The catalogs of tables have Hadoop's spellings, s3a://bucket and file:/path.
+    text = re.sub(r"^s3[an]://", "s3://", re.sub(r"^file:/(?!/)", "file:///", os.fspath(location)))
+    if not (match := URI.fullmatch(text)):
         return Path(location)
     origin, path, query = match.groups("")
     if origin == "file://":

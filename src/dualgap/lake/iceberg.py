@@ -30,8 +30,9 @@ from dualgap.lake.snapshots import (
     create_schema,
 )
 
-# v3.metadata.json without a catalog, and 00003-UUID.metadata.json with one.
-METADATA_NAME = re.compile(r"v?(\d+)(-.*)?(\.gz)?\.metadata\.json")
+# v3.metadata.json without a catalog, and 00003-UUID.metadata.json with one. A writer without a
+# catalog commits by renaming UUID.metadata.json, which must not match.
+METADATA_NAME = re.compile(r"v?(\d+)(-[\w-]{36})?(\.gz)?\.metadata\.json")
 DELETE_KINDS: dict[FileFormat, Any] = {FileFormat.PARQUET: "parquet", FileFormat.PUFFIN: "puffin"}
 AVRO_MARKER_BYTE_COUNT = 16
 METADATA_REMEDY = "name the metadata file that the catalog has for the table"
@@ -77,7 +78,7 @@ def list_snapshot(path: Location, snapshot_id: int | None, root: Location | None
         metadata = _read_metadata(directory, path)
     else:
         directory = TableDirectory(path, root)
-        metadata = _read_newest_metadata(directory)
+        metadata = _read_newest_metadata(directory, has_snapshot_id=snapshot_id is not None)
     files: Any = _TableFiles(directory, metadata.location)
     table = StaticTable(("table",), metadata, str(path), files, NoopCatalog("none"))
     scan = table.scan(snapshot_id=snapshot_id)
@@ -166,8 +167,8 @@ def _read_metadata(directory: TableDirectory, path: Location) -> Any:
         raise InvalidInputError(f"pyiceberg cannot read {path.name}: {error}") from None
 
 
-def _read_newest_metadata(directory: TableDirectory) -> Any:
-    """Only a catalog knows which file it has committed, so any sign of another one is refused."""
+def _read_newest_metadata(directory: TableDirectory, has_snapshot_id: bool) -> Any:
+    """With a catalog, the file may be uncommitted, so its current snapshot must not be used."""
     numbers = {
         file: int(match[1])
         for file in (directory.path / "metadata").iterdir()
@@ -191,4 +192,18 @@ def _read_newest_metadata(directory: TableDirectory) -> Any:
             raise InvalidInputError(
                 f"{file.name} belongs to a later table than {newest[0].name}; {METADATA_REMEDY}"
             )
+    has_catalog = any(not file.name.startswith("v") for file in numbers)
+    if has_catalog and not (has_snapshot_id or _has_version_hint(directory, newest[0])):
+        raise InvalidInputError(
+            "only the catalog of this Iceberg table knows which snapshot is committed; "
+            f"{METADATA_REMEDY}, or import with --snapshot. The newest file, which a running or "
+            f"failed write may have left, is {directory.format_name(newest[0])}"
+        )
     return metadata
+
+
+def _has_version_hint(directory: TableDirectory, file: Location) -> bool:
+    """A hint is written after the commit of the file that it names."""
+    path = directory.require_inside(file.parents[0] / "version-hint.text")
+    names = (file.name.encode(), file.name.partition(".")[0].encode())
+    return path.is_file() and _read_content(path).strip() in names

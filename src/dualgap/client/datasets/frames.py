@@ -30,7 +30,7 @@ def save_frame(table: Any, name: str) -> Iterator[Path]:
     if not (isinstance(table, dict) or hasattr(table, "__arrow_c_stream__")):
         raise InvalidInputError(
             f"table has the type {type(table).__name__}; expected a DataFrame, a dict of columns, "
-            "an Arrow table or stream, or the path of a Delta Lake or Iceberg table"
+            "an Arrow table or stream, or a Delta Lake or Iceberg table or its path"
         )
     with tempfile.TemporaryDirectory(prefix="dualgap-") as directory:
         path = Path(directory, "table.parquet")
