@@ -177,7 +177,7 @@ def test_pruning_repeats_a_listing_that_has_missed_a_manifest(store, monkeypatch
     assert store.verify_backup(None) == backup
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", range(150))
 def test_interleaved_and_interrupted_commands_damage_no_backup(store, monkeypatch, seed):
     """One thread runs at a time. Its weight makes it rare, like a paused process, or frequent."""
     generator, local = random.Random(seed), threading.local()
