@@ -157,8 +157,9 @@ class AuditTasks:
         """Return the split's blocks, and a function that reads consecutive batches of them."""
         owners = list_owners(manifest)[request.split_index :: request.split_count]
         groups = [group for group in manifest.groups if group.worker_id in owners]
-        block_ids = [block_id for group in groups for block_id in group.block_ids]
-        partitions = await read_plan_blocks(self._blobs, plan, set(block_ids))
+        # The caller reports a repeated block as a mismatch.
+        block_ids = dict.fromkeys(block_id for group in groups for block_id in group.block_ids)
+        partitions = await read_plan_blocks(self._blobs, plan, block_ids)
         members = await run_blocking(lambda: list(chain.from_iterable(partitions)))
         blocks = {block.block_id: block for block in members}
         duals, unread_groups = dict[int, Duals](), iter(groups)

@@ -86,6 +86,10 @@ MANIFEST_CHANGES = {
         "the terms of the bounds differ",
     ),
     "blocks": (lambda manifest, _: {"groups": manifest.groups[1:]}, "each block exactly once"),
+    "repeated_blocks": (
+        lambda manifest, _: {"groups": manifest.groups + manifest.groups[:1]},
+        "each block exactly once",
+    ),
 }
 VERSION_CHANGES = {
     "gap=0.0": {"gap": 0.0},
