@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import secrets
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -19,10 +20,12 @@ from dualgap.protocol.snapshots import remove_cluster_state
 from dualgap.runtime.concurrency import gather_results
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.records import decode_record
+from tests.simulation import runner
 from tests.simulation.client import CALL_TIMEOUT, RETRY_SECONDS, CheckedClient
 from tests.simulation.history import History
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EAGER_COLLECTION, Scenario, generate_scenario
+from tests.simulation.violations import require_property
 from tests.simulation.workload import Workload
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -80,7 +83,7 @@ def find_backup_state(store, backup, states):
 
 
 def run_backups(scenario, store):
-    """Return the state of the last backup. Two clients back up and prune meanwhile."""
+    """Return the simulation and its last backup's state. Two clients back up and prune."""
     simulation, states = Simulation(scenario), []
     history = simulation.history
 
@@ -103,43 +106,94 @@ def run_backups(scenario, store):
         await run_backup()
 
     simulation.run_scenario(run_faults)
-    return states[-1]
+    return simulation, states[-1]
 
 
-def skip_history_checks(monkeypatch):
-    """These expect every dataset, job and version to come from a request of its own."""
-    for name in "_check_requested_changes", "_check_jobs", "_check_model":
-        monkeypatch.setattr(History, name, lambda *_: None)
-    monkeypatch.setattr(CheckedClient, "_is_response_correct", lambda *_: True)
+class RestoredHistory(History):
+    """Continues source from its state expected, which one commit may add to an empty root."""
+
+    def __init__(self, source, expected, cluster):
+        super().__init__(cluster)
+        self._expected = expected
+        self.rounds.models.update(source.rounds.models)
+        # The checks of a resumed job read earlier manifests, which no backup includes.
+        self.replicas._contents.update(source.replicas._contents)
+        for name, model in expected.root.models.items():
+            versions = dict.fromkeys(range(1, model.next_version))
+            self._versions[name] = versions | {item.version: item for item in model.versions}
+
+    def _check_requested_changes(self, previous, state):
+        if previous.root.last_restore or not state.root.last_restore:
+            return super()._check_requested_changes(previous, state)
+        roots = [remove_cluster_state(item.root) for item in (previous, state, self._expected)]
+        require_property(roots[:2] == [Root(), roots[2]], "history", "the restore is not exact")
+
+
+def create_target(scenario, source, expected, monkeypatch):
+    """A restore makes every earlier change stale, so only the replies to reads are checked."""
+    is_response_correct = CheckedClient._is_response_correct
+
+    def is_read_correct(client, state, request, reply):
+        return isinstance(request, api.Change) or is_response_correct(client, state, request, reply)
+
+    monkeypatch.setattr(CheckedClient, "_is_response_correct", is_read_correct)
+    monkeypatch.setattr(runner, "History", partial(RestoredHistory, source.history, expected))
+    # A restore needs an empty cluster, and its repetition one without any later command.
     monkeypatch.setattr(Workload, "run_activities", lambda _: asyncio.sleep(0))
-    monkeypatch.setattr(Workload, "poll_coordinator", lambda *_: asyncio.sleep(0))
     monkeypatch.setattr(Workload, "probe_deposed_leaders", lambda _: asyncio.sleep(0))
+    return Simulation(scenario)
 
 
-@pytest.mark.parametrize("seed", range(30))
-def test_backup_and_restore_under_faults_give_one_committed_state(seed, store, monkeypatch):
-    expected = run_backups(generate_scenario(seed), store)
-    skip_history_checks(monkeypatch)
+def restore_under_faults(seed, source, expected, store, monkeypatch):
+    """Return the last state, after the restored jobs and those of the seed have ended."""
     scenario = generate_scenario(seed + 1_000_000)
     sequences = tuple(
         tuple(map(lambda fault, name: replace(fault, trigger=name), faults, RESTORE_TRIGGERS))
         for faults in scenario.fault_sequences
     )
-    simulation = Simulation(replace(scenario, fault_sequences=sequences))
-    history = simulation.history
+    scenario = replace(scenario, fault_sequences=sequences, loss=source.cluster.scenario.loss)
+    simulation = create_target(scenario, source, expected, monkeypatch)
+    history, client, workload = simulation.history, simulation.client, simulation._workload
+    workload._counter = source._workload._counter
 
     async def run_restore():
         connection = create_connection(simulation)
-        restore = repeat_until_available(lambda: restore_backup(connection, store, None))
-        await gather_results([simulation.injector.inject_faults(), restore])
+        await repeat_until_available(lambda: restore_backup(connection, store, None))
+        assert await client.send_request(api.ListDatasets()) == expected.datasets
         await wait_until(lambda: not any(job.is_active for job in history.get_newest_state().jobs))
-        await simulation.client.send_request(api.ListJobs())
+        await workload._train_models()
 
-    simulation.run_scenario(run_restore)
-    states = [*history.states, *history.candidates.values()]
-    assert states[-1].root.datasets == expected.root.datasets
-    first = next(state for state in states if remove_cluster_state(state.root) != Root())
+    async def run_faults():
+        await gather_results([simulation.injector.inject_faults(), run_restore()])
+        assert await client.send_request(api.ListDatasets()) == expected.datasets
+
+    simulation.run_scenario(run_faults)
+    first = next(state for state in history.states if remove_cluster_state(state.root) != Root())
     assert remove_cluster_state(first.root) == remove_cluster_state(expected.root)
+    return history.states[-1]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_backup_and_restore_under_faults_give_one_committed_state(seed, store, monkeypatch):
+    restore_under_faults(seed, *run_backups(generate_scenario(seed), store), store, monkeypatch)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_restored_job_resumes_under_faults(seed, store, monkeypatch):
+    """Most jobs of the previous test end before its last backup."""
+    source, saved_states = Simulation(Scenario(seed, target_gap=1e-9, max_rounds=8)), []
+    states = source.history.states
+
+    async def run_backup():
+        await wait_until(lambda: any(job.round_count >= seed % 3 for job in states[-1].jobs))
+        backup = await create_backup(create_connection(source), store, False)
+        saved_states.append(find_backup_state(store, backup, states))
+
+    source.run_scenario(run_backup)
+    (job,) = saved_states[0].jobs
+    state = restore_under_faults(seed, source, saved_states[0], store, monkeypatch)
+    assert job.is_active
+    assert state.find_job(job.options.job_id).round_count == 8 > job.round_count
 
 
 def run_backup_beside_deletion(store, kills_leader):
@@ -197,9 +251,8 @@ def test_backup_takes_a_new_snapshot_after_a_failover(store):
 
 @pytest.mark.parametrize("delay", [0.0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6])
 def test_restore_that_races_with_an_import_loses_neither(delay, store, monkeypatch):
-    expected = run_backups(Scenario(0, target_gap=0.1), store)
-    skip_history_checks(monkeypatch)
-    simulation, is_restored = Simulation(Scenario(1)), False
+    source, expected = run_backups(Scenario(0, target_gap=0.1), store)
+    simulation, is_restored = create_target(Scenario(1), source, expected, monkeypatch), False
 
     async def run_restore():
         nonlocal is_restored
