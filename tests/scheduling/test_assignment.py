@@ -3,6 +3,7 @@ from itertools import chain
 import numpy as np
 import pytest
 
+from dualgap.checkpoints.duals import MIN_CHUNK_ROWS
 from dualgap.coordinator.jobs.shard_pool import place_shards
 from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.scheduling.assignment import MAX_BACKUP_WORKER_COUNT, BlockAssignment
@@ -204,6 +205,20 @@ def test_each_block_has_one_spare_copy_from_which_others_finish_it(worker_count)
     assert compute_cached_fraction(parts, spare_ids) > 0.9
 
 
+@pytest.mark.parametrize("has_spare_copies", [False, True])
+def test_backup_tasks_of_a_large_owner_have_long_runs_from_all_hours_of_day(has_spare_copies):
+    table, shares = create_table([17 * 60] * 168, [13_000] * 168), create_shares(17)
+    assignment = create_assignment(table, shares)
+    if has_spare_copies:
+        create_spare_copies(assignment, shares)
+    owned_ids = assignment.owned_blocks["worker-0001"]
+    parts = assignment.divide_blocks(owned_ids, shares.keys() - {"worker-0001"}).values()
+    counts = np.array([np.bincount(table.partition_indices[ids] % 24, None, 24) for ids in parts])
+    # One range for each task would give 1.2.
+    assert counts.var() / counts.mean() ** 2 < 0.2
+    assert all(len(ids) / count_ranges(ids, owned_ids) > 8 for ids in parts)
+
+
 @pytest.mark.parametrize(
     ("worker_count", "lost_count", "min_fraction"), [(8, 1, 0.95), (8, 2, 0.8), (64, 16, 0.65)]
 )
@@ -219,7 +234,7 @@ def test_blocks_of_lost_workers_go_to_their_spare_copies(worker_count, lost_coun
 
 
 @pytest.mark.parametrize("has_spare_copies", [False, True])
-def test_survivor_reads_few_ranges_of_the_duals_of_a_lost_worker(has_spare_copies):
+def test_survivor_reads_long_ranges_of_the_duals_of_a_lost_worker(has_spare_copies):
     shares = create_shares(8)
     assignment = create_assignment(TABLE, shares)
     if has_spare_copies:
@@ -228,7 +243,9 @@ def test_survivor_reads_few_ranges_of_the_duals_of_a_lost_worker(has_spare_copie
     assignment.remove_worker("worker-0003")
     del shares["worker-0003"]
     loads = load_targets(assignment, shares)
-    assert max(count_ranges(block_ids, owned_ids) for block_ids in loads.values()) <= 4
+    for block_ids in map(list, loads.values()):
+        mean_row_count = TABLE.row_counts[block_ids].sum() / count_ranges(block_ids, owned_ids)
+        assert mean_row_count > 0.7 * MIN_CHUNK_ROWS
 
 
 @pytest.mark.parametrize("has_disk", [False, True])

@@ -34,6 +34,8 @@ MIN_BATCH_BYTES, MAX_BATCH_BYTES = 2**21, 2**28
 MAX_COPY_COUNT = 4
 # This many workers hold the spare copies of one worker's blocks, and can finish its work.
 MAX_BACKUP_WORKER_COUNT = 16
+# Stored duals are read in chunks of this many consecutive rows of one owner.
+RUN_ROW_COUNT = 2**17
 
 
 class BlockAssignment:
@@ -214,7 +216,7 @@ class BlockAssignment:
         if count < 1:
             return {}
         ranks = self._get_weights({key: rank for rank, key in enumerate(names)}).astype(int)
-        positions = (self._compute_ranges(ids) + seed * GOLDEN_RATIO) % 1
+        positions = (self._compute_runs(ids, count) + seed * GOLDEN_RATIO) % 1
         # Neighbouring ids often fail together, so the holders are spread over all ids.
         distances = 1 + (positions * count).astype(int) * (len(names) - 1) // count
         holders = (ranks[self._owners[ids]] + distances) % len(names)
@@ -285,7 +287,7 @@ class BlockAssignment:
             offsets = self._last_owners[ids[ranged]] * GOLDEN_RATIO
             striped = striped[interleave_indices(len(striped))]
             positions = [
-                (self._compute_ranges(ids[ranged]) + offsets) % 1,
+                (self._compute_runs(ids[ranged], int(is_receiver.sum())) + offsets) % 1,
                 compute_positions(self._table.partition_indices[ids[striped]], copies[striped]),
             ]
             indices = np.concatenate([ranged, striped])[np.argsort(np.concatenate(positions))]
@@ -311,6 +313,18 @@ class BlockAssignment:
         owners, sizes = self._last_owners[ids], self._costs[ids]
         totals = np.bincount(owners, sizes)[owners]
         return np.asarray((sum_preceding(owners, sizes) + sizes / 2) / totals)
+
+    def _compute_runs(self, ids: Integers, part_count: int) -> Floats:
+        """Return positions modulo 1, at which each of part_count equal intervals has runs of about
+        RUN_ROW_COUNT rows from the whole range of each last owner.
+
+        With one range of an event log, a worker could not cancel the slopes of its hours' columns.
+        """
+        owners = self._last_owners[ids]
+        row_counts = np.bincount(owners, self._table.row_counts[ids])[owners]
+        cycle_counts = np.maximum(1, row_counts // (RUN_ROW_COUNT * max(1, part_count)))
+        cycles = self._compute_ranges(ids) * cycle_counts
+        return np.asarray(cycles + np.floor(cycles) * GOLDEN_RATIO)
 
     def _find_retaining_workers(self, ids: Integers) -> Integers:
         """Return the worker that has kept each unowned block since an earlier job, if any."""
