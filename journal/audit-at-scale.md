@@ -16,6 +16,20 @@ That run's logs end before the audit, so the causes are from the code, a test in
 
 Of the profile's 54 core-seconds, the two scans take 18, the shards 22, numbering 5, encoding 2 and the duals 1. That proxy has one worker for all shards. At the target size they are a fifth of the work.
 
+## On 16 workers
+
+One run of cd72ca32, after a preemption had left twelve workers with 1.4e8 to 1.7e8 rows: **the audit matched in 167 s**, with 7,200 core-seconds on the workers and a peak of 32.7 GB of resident memory including mapped rows.
+
+| Phase | Median worker, s | Slowest |
+|---|---|---|
+| Reading the first manifest's rows and duals | 25 | 39 |
+| Its scan and encoding, beside the second's read | 32 | 61 |
+| The second scan and encoding | 33 | 55, beside the first manifest's shards |
+| The second manifest's shards, 35 on each of 12 workers; the target has 8 | 14 | |
+
+The first read took 3 to 6 s on the replaced workers. The two others whose counters I read received about 5 GB in it, so their disk caches lacked rows that their job had open. An audit now uses a job's open block if it has the stored digest,
+which saves that download and a second copy in memory. That was not measured at this size.
+
 | Rejected | Why |
 |---|---|
 | Comparing random linear combinations of the column sums, instead of exchanging them | It saves 3.2 bytes per touched feature, or 7 s of a link per manifest, but the check would no longer be exact |

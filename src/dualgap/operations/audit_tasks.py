@@ -8,9 +8,10 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from functools import partial
 from itertools import chain
+from types import MappingProxyType
 from typing import Any
 
 from dualgap.checkpoints.committed_state import (
@@ -24,6 +25,7 @@ from dualgap.checkpoints.committed_state import (
 )
 from dualgap.checkpoints.duals import Duals, read_duals
 from dualgap.checkpoints.stored_models import ModelCache
+from dualgap.errors import DualgapError
 from dualgap.migrations.solver_state.objective import sum_losses
 from dualgap.operations.block_groups import (
     READ_TIMEOUT,
@@ -59,7 +61,7 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import ShardState
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.stored_blocks import verify_afterwards
 from dualgap.training.manifest import Block, Manifest, Plan, create_weight_index, select_block
 from dualgap.training.memory import WORKER_BYTES_PER_COLUMN, estimate_dual_bytes
@@ -81,8 +83,22 @@ def list_owners(manifest: Manifest) -> list[str]:
     return sorted({group.worker_id for group in manifest.groups})
 
 
+def verify_block(block: Block, opened: PackedBlock | None) -> PackedBlock | None:
+    """Return a new view of opened, or None unless it has exactly the stored bytes of block."""
+    if opened and not block.reference.row_filter:
+        with contextlib.suppress(DualgapError):  # The header is read before the digest covers it.
+            view = PackedBlock(opened.content, opened.dictionary, source=opened.source)
+            if compute_digest(view.content) == block.reference.location.digest:
+                return view
+    return None
+
+
 class AuditTasks:
-    """A split reads its first batch while the previous one scans, and only one has its sums."""
+    """A split reads its first batch while the previous one scans, and only one has its sums.
+
+    open_blocks are those of a worker's jobs, by key. Its disk cache may lack them, and a second
+    copy of those would exceed its memory.
+    """
 
     def __init__(
         self,
@@ -91,9 +107,10 @@ class AuditTasks:
         models: ModelCache,
         thread_count: int,
         reserve_memory: ReserveMemory = contextlib.nullcontext,
+        open_blocks: Mapping[int, PackedBlock] = MappingProxyType({}),
     ) -> None:
         self._blobs, self._rows, self._thread_count = blobs, rows, thread_count
-        self._models, self._reserve_memory = models, reserve_memory
+        self._models, self._reserve_memory, self._open_blocks = models, reserve_memory, open_blocks
         self._shard_slots = asyncio.Semaphore(CONCURRENT_SHARD_COUNT)
         self._read_lock, self._scan_lock = asyncio.Lock(), asyncio.Lock()
         # Every shard needs both records, which are large and have only three replicas.
@@ -172,9 +189,17 @@ class AuditTasks:
                 duals.update(await retry_unavailable(read, RETRY_TIMEOUT))
             return [duals.pop(block.block_id) for block in batch]
 
+        async def read_batch_rows(batch: list[Block]) -> list[PackedBlock]:
+            pairs = [(block, self._open_blocks.get(block.key)) for block in batch]
+            found = await run_blocking(threads.map_items, lambda pair: verify_block(*pair), pairs)
+            missing = [block for block, item in zip(batch, found, strict=True) if item is None]
+            others = iter(await read_packed_blocks(self._rows, missing, self._thread_count + 1))
+            return [item or next(others) for item in found]
+
         async def read_batch(batch: list[Block]) -> Batch:
-            rows = read_packed_blocks(self._rows, batch, self._thread_count + 1)
-            inputs: list[Any] = await gather_results([rows, read_batch_duals(batch)])
+            inputs: list[Any] = await gather_results(
+                [read_batch_rows(batch), read_batch_duals(batch)]
+            )
             return inputs[0], list(map(select_block, batch)), inputs[1]
 
         return [blocks[block_id] for block_id in block_ids], read_batch

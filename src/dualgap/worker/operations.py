@@ -64,7 +64,14 @@ def add_operation_handlers(
     blobs, block_cache, operations = link.blobs, shared.cache, PolledOperations()
     files = ImportDirectory(context, blobs)
     models = ModelCache(blobs, context.memory_byte_count, 1 - MAX_MEMORY_FRACTION)
-    audits = AuditTasks(blobs, block_cache, models, context.thread_count, shared.suspend_copies)
+    audits = AuditTasks(
+        blobs,
+        block_cache,
+        models,
+        context.thread_count,
+        shared.suspend_copies,
+        shared.open_blocks.packed_blocks,
+    )
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
         DescribeWorkerFiles: files.describe_files,

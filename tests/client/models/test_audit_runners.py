@@ -4,9 +4,16 @@ import asyncio
 from collections import Counter
 from types import SimpleNamespace
 
+import numpy as np
+import pytest
+
 from dualgap.client.models.audit_runners import WorkerRunner
 from dualgap.errors import UnavailableError
+from dualgap.operations.audit_tasks import verify_block
 from dualgap.operations.worker_operations import AuditSplit, SplitResult
+from dualgap.rows.normalization import normalize_rows
+from dualgap.solver.local.block_table import PackedBlock, pack_rows
+from dualgap.storage.digests import compute_digest
 from dualgap.training.manifest import DualGroup
 from dualgap.worker.operations import EXPIRY_SECONDS, PolledOperations, _audit_shard
 from tests.storage.fakes import use_virtual_time
@@ -72,3 +79,19 @@ async def test_second_attempt_keeps_the_splits_and_the_finished_shards():
     await workers.run_audit()
     assert workers.scan_counts == {"fast": 1, "slow": 1}
     assert all(workers.shard_counts[index] == 1 for index in range(SHARD_COUNT // 2))
+
+
+@pytest.mark.parametrize("change", [None, "header", "tile", "zeros", "filter"])
+def test_open_block_is_used_only_with_the_stored_bytes(change):
+    rows, _ = normalize_rows(np.array([0, 2]), np.array([1, 0]), np.ones(2), np.ones(1))
+    packed = pack_rows(rows)
+    content = bytearray(packed.content)
+    opened = PackedBlock(content, packed.dictionary)
+    location = SimpleNamespace(digest=compute_digest(packed.content))
+    reference = SimpleNamespace(location=location, row_filter=change == "filter")
+    if change == "zeros":
+        content[:] = bytes(len(content))
+    elif change in ("header", "tile"):
+        content[0 if change == "header" else -1] ^= 1
+    view = verify_block(SimpleNamespace(reference=reference), opened)
+    assert view is None if change else view is not opened and view.content is content
