@@ -1,5 +1,7 @@
 """Jobs on ranked copies of their blocks have the results of jobs on the blocks themselves."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -9,6 +11,7 @@ from dualgap.solver.local import feature_space, pass_runner, ranked_copies
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock, pack_rows
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.ranked_copies import create_ranked_copies
+from dualgap.solver.local.worker_solver import WorkerSolver
 from tests.solver.decoder_rows import generate_rows
 from tests.solver.oracles import Reference
 from tests.solver.random_jobs import Job, create_data
@@ -80,3 +83,15 @@ def test_corrupt_tile_is_not_copied():
         content[index] ^= 16
         assert not create_ranked_copies(*arguments), f"index={index}"
         content[index] ^= 16
+
+
+@pytest.mark.parametrize(("idle_call_count", "is_copied"), [(0, False), (2, False), (15, True)])
+def test_idle_copies_are_abandoned_only_in_their_first_half(
+    has_ranks, monkeypatch, idle_call_count, is_copied
+):
+    monkeypatch.setattr(ranked_copies, "_GROUP_BYTE_COUNT", 1)
+    solver, calls = WorkerSolver(Threads(), lambda: True), itertools.count()
+    solver.add_blocks({key: pack_rows(generate_rows(0, 100)) for key in range(20)})
+    solver.number_features(())
+    solver.copy_rows(lambda: next(calls) >= idle_call_count)
+    assert solver._space.create_table([BlockSelection(0)]).has_ranks == is_copied

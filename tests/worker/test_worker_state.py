@@ -5,6 +5,7 @@ It recomputes every version from the original rows, and compares its bounds with
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import weakref
 from unittest import mock
@@ -37,7 +38,7 @@ from dualgap.transport import messages
 from dualgap.worker import job, open_blocks, row_store
 from tests.simulation import loop
 from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import Scenario, generate_scenario
+from tests.simulation.scenario import Scenario, add_event_time, generate_scenario
 from tests.simulation.violations import Violation
 from tests.worker.support import list_blocks
 
@@ -130,6 +131,22 @@ def test_promises_hold_with_random_preloads_beside_other_faults(seed):
         await asyncio.gather(simulation.injector.inject_faults(), *preloads)
 
     simulation.run_scenario(inject_faults)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_promises_hold_with_copies_in_idle_time_beside_faults(seed):
+    scenario = add_event_time(generate_scenario(seed))
+    constants = {
+        "worker.job.MIN_COPIED_FEATURE_COUNT": 0,
+        "solver.local.feature_space._MIN_UNCACHED_BYTE_COUNT": 0,
+    }
+    scenario = dataclasses.replace(scenario, constants=scenario.constants | constants)
+    original = worker_solver.WorkerSolver.copy_rows
+    with mock.patch.object(
+        worker_solver.WorkerSolver, "copy_rows", autospec=True, side_effect=original
+    ) as copy_rows:
+        Simulation(scenario).run_scenario()
+    assert copy_rows.called
 
 
 def test_job_does_not_wait_for_a_preload():

@@ -194,13 +194,17 @@ class FeatureSpace:
         is_spread: Flags = self._tile_counts >= _TILES_PER_THREAD * thread_count
         return is_spread | (thread_count == 1)
 
-    def copy_blocks(self) -> None:
-        """Until a block is added or removed, tables have ranked copies, if those are faster."""
+    def copy_blocks(self, is_awaited: Callable[[], bool] = lambda: False) -> bool:
+        """Until a block is added or removed, tables have ranked copies, if those are faster.
+
+        Return whether they have. is_awaited is that of create_ranked_copies.
+        """
         self.update_numberings()
         is_slow = self.numbering.words.nbytes >= _MIN_UNCACHED_BYTE_COUNT
         if is_slow and self.blocks and not self._copies:
             arguments = self.blocks, self.numbering, self.dense_features, self.threads
-            self._tables, self._copies = {}, create_ranked_copies(*arguments)
+            self._tables, self._copies = {}, create_ranked_copies(*arguments, is_awaited)
+        return bool(self._copies)
 
     def unmap_copied_blocks(self) -> None:
         """Call this after reading the originals: a fault also maps the neighbouring pages."""

@@ -5,7 +5,7 @@ never exceeds its feature, so every array keeps its width.
 """
 
 import copy
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import pairwise, starmap
 from operator import attrgetter
 
@@ -39,6 +39,8 @@ _SOURCE_TYPE = np.dtype([("address", "i8"), *_HEADER_FIELDS])
 _get_source_fields = attrgetter("address", *(f"header.{name}" for name, _ in _HEADER_FIELDS))
 # A kernel call copies about this much. With a call for each block, threads wait for the GIL.
 _GROUP_BYTE_COUNT = 2**23
+# With this fraction copied, the remainder takes less time than the copies save in one pass.
+_MIN_KEPT_FRACTION = 0.5
 
 
 def create_ranked_copies(
@@ -46,13 +48,18 @@ def create_ranked_copies(
     numbering: Numbering,
     dense_features: Sequence[int],
     threads: Threads,
+    is_awaited: Callable[[], bool] = lambda: False,
 ) -> dict[int, PackedBlock]:
-    """Return no copy if a tile is corrupt, or has an uncoded entry of a dense feature.
-
-    The pages of the mapped originals are released.
+    """Return no copy if a tile is corrupt, or has an uncoded entry of a dense feature, or if
+    is_awaited is true too early. The pages of the mapped originals are released.
     """
+    is_abandoned = False
 
     def copy_group(rows: slice) -> bool:
+        nonlocal is_abandoned
+        if is_abandoned or (starts[rows.start] < _MIN_KEPT_FRACTION * starts[-1] and is_awaited()):
+            is_abandoned = True
+            return False
         is_copied = _copy_blocks(sources[rows], starts[rows], memory, numbering, dense_ranks)
         unmap_blocks(blocks[key] for key in keys[rows])
         return is_copied

@@ -39,7 +39,8 @@ from dualgap.solver.problem import Problem
 
 # A thread is worth its private records and its larger sigma if it gets this many rows.
 _MIN_THREAD_ROW_COUNT = 4096
-# Ranked copies repay their time in two passes. A refresh ends before this many, so it makes none.
+# Ranked copies repay their time in two passes. A refresh ends before this many, so it makes them
+# only in idle time.
 _MAX_UNCOPIED_PASS_COUNT = 4
 # Statistics of less than this fraction of the rows number their features separately.
 _MAX_SMALL_SCAN_FRACTION = 0.25
@@ -209,6 +210,12 @@ class WorkerSolver:
             self._uncopied_pass_count = -1
         self._space.create_table(selection, count)
         return count
+
+    def copy_rows(self, is_awaited: Callable[[], bool]) -> None:
+        """Use idle time after select_blocks. is_awaited tells whether other work is waiting."""
+        is_useful = self._uncopied_pass_count > 0 and self._can_copy_rows()
+        if is_useful and not is_awaited() and self._space.copy_blocks(is_awaited):
+            self._uncopied_pass_count = -1
 
     def apply_models(
         self,
