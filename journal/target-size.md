@@ -160,7 +160,7 @@ and the last two gaps 3.3e-4 and 3.2e-4. So the first pass's miss is reproducibl
 
 The audit of the first refresh, on the workers, had not ended after 8 minutes, of which it shared five with that job. Both were then stopped. This run took 101 core-hours.
 
-## What stands in the way
+### What stood in the way after run 3
 
 | Of a refresh | Seconds | Measurement |
 |---|---|---|
@@ -180,3 +180,38 @@ The divergence has been reproduced in process and fixed, the audit has been rest
 1. Do three consecutive refreshes certify in one pass each, and how long is their tail?
 2. Do 12 of 16 workers hold the job after a preemption?
 3. Does the audit end, within 32 GB?
+
+## Run 4: a quarter of the rows, at cd72ca32
+
+16 workers, one of them slow, 40 servers and two readers. One run, which took 101 core-hours, 38 of them lost to updating machines whose disks [the previous test](brief-size.md) had filled.
+These hosts were Zen 3, and a third of a worker's anonymous memory had no huge pages. The same pass of the cold job took 11 s instead of 6, so the times do not compare with run 3.
+
+| Stage | Seconds | Limit | Import; train; readers | Passes | Gap |
+|---|---|---|---|---|---|
+| Cold | 313 | 158 | 124; 181; 8.5 | 5 | 4.3e-5 |
+| Three refreshes | 59, 64, 55 | 12.8 | 7; 47 to 56; 0.4 to 0.8 | 1 each | 6.1e-5, 7.3e-5, 3.3e-5 |
+| Preemption | 227 | | 6; 220; 0.7 | 3 | 9.9e-5 |
+| Audit | 167 | | | | It matched |
+
+| Step of the first refresh | Start | 50% | 90% | Last | Computing | System | Network | Serial | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Import, on 2 workers | 1.4 | 4.7 | 5.1 | 5.1 | 64% | 20% | 13% | 0% | 4% | No tail |
+| Statistics | 8.2 | 2.4 | 3.4 | 7.0 | 35% | 3% | 16% | 37% | 4% | The injected slowdown. Backup tasks closed the attempt at 6.5 s |
+| Servers' step | 15.5 | 3.7 | 4.1 | 4.5 | 61% | 31% | 5% | 1% | 1% | A slower machine |
+| Pass | 20.2 | 22 | 28 | 35 | 63% | 3% | 5% | 4% | 19% | A slower machine that also ran a backup task |
+| Servers' step | 55.3 | 2.4 | 2.8 | 3.1 | 52% | 29% | 11% | 1% | 7% | A slower machine |
+| Readers | 59.3 | 0.06 | 0.07 | 0.07 | | | | | | They had [downloaded the weights during the pass](model-delivery.md#downloading-during-the-pass) |
+
+1. **The divergence has ended.** Its cause was none of the four suspects, but a biased rounding of the hour columns' sums of squares in single precision (9f81f656, eae700fa).
+2. **The pass is the bottleneck**: 18 s of steps, or 1,100 core-ns per row, against 11 to 12 s on the cold job's ranked copies.
+3. **After the preemption, the first pass missed the gap**, with errors of up to 2,070 in three hour columns. A backup task had consecutive blocks, so its share of an hour differed from its share of the rows.
+   Its blocks are now interleaved (e02f6880). That pass also took 64 s, because tasks on busy workers were raced again.
+4. The audit ended, but a worker's resident memory reached 32.7 GB, including mapped rows.
+
+## Questions for run 5
+
+The current exchange and scheduler have never completed a job on 64 workers, and run 2 has shown that 16 do not predict them.
+
+1. Does one pass certify a refresh with four times the rows, and three raced owners in each pass?
+2. How long are the cold start, a refresh and a preemption, with 100 readers?
+3. Does the audit match at that size?
