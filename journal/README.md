@@ -23,6 +23,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | The bytes are current. Its first table says which parts of the engine differ or are not built |
 | [row-pass.md](row-pass.md) | The decoder, the pass and ranked copies as built, and their roofline | Current |
 | [page-walks.md](page-walks.md) | Why random accesses miss their roofline in virtual machines: prefetch schemes, buckets and reused pages | Current |
+| [worker-round.md](worker-round.md) | The median worker in a refresh: the GIL in its encoding, ranked copies in idle time, and failed changes of the kernels | Current |
 | [compile-time.md](compile-time.md) | The first start's compilation: subroutines and parallel processes | Current |
 | [feature-space.md](feature-space.md) | Numberings, records, scans, `audit` and `evaluate --dataset` as built, and their roofline | Current |
 | [worker-cache.md](worker-cache.md) | Cache files, admission, compact duals and streamed rows as built | Current |

@@ -30,7 +30,7 @@ On a cluster with 10M Criteo-like rows, without copies, a first job was 4.4 time
 | Ranked copies are unlinked files | They are one allocation on the heap, and the mapped pages are released | No disk space or writes, and huge pages. A worker without spare memory reads the blocks |
 | Dense features among ranks are filtered by rank | A worker with an uncoded binary entry of a dense feature makes no copies | A dictionary has nearly every dense feature |
 
-Copies are made before the first pass of a cold start, and otherwise after four passes without a change of the blocks, so a refresh makes none ([at first two](worker-load.md)).
+Copies are made before the first pass of a cold start, and otherwise after four passes without a change of the blocks, so a refresh makes them only [in idle time](worker-round.md) ([at first two](worker-load.md)).
 A worker with a numbering of under 1 MiB makes none either.
 
 ## Attempts
