@@ -14,6 +14,7 @@ from pathlib import Path
 from benchmarks.retrain.faults import FaultSchedule
 from benchmarks.retrain.options import format_field_options
 from benchmarks.retrain.presets import Preset
+from benchmarks.retrain.product import has_time_column_option, list_import_options
 from dualgap.cluster.ports import PortReservations
 
 REPOSITORY = Path(__file__).parents[2]
@@ -46,7 +47,8 @@ def compile_kernels(bin_directory: Path) -> None:
     with tempfile.TemporaryDirectory() as directory:
         options = {"cwd": directory, "check": True, "capture_output": True, "text": True}
         command = [*GENERATE_COMMAND, "logs", "--schema=logs", "--hours=1", "--rows=20000"]
-        import_options = subprocess.run(command, **options).stdout.split()
+        subprocess.run(command, **options)
+        import_options = list_import_options(has_time_column_option(bin_directory))
         command = [bin_directory / "dualgap", "train", "logs", "--workers=2", *import_options]
         subprocess.run(command, **options)
 

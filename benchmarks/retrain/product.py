@@ -30,6 +30,15 @@ def has_time_column_option(bin_directory: Path) -> bool:
     return b"--time-column" in subprocess.check_output([bin_directory / "dualgap", "import", "-h"])
 
 
+def list_import_options(has_event_time: bool) -> list[str]:
+    """A release without --time-column also lacks extra labels and attributes."""
+    if has_event_time:
+        return list(IMPORT_OPTIONS)
+    replaced = "--extra-label-columns", "--attribute-columns", "--ignore-columns"
+    options = [option for option in IMPORT_OPTIONS if not option.startswith(replaced)]
+    return [*options, "--ignore-columns=conversion,event_time"]
+
+
 @dataclass(frozen=True)
 class Product:
     """Only import_hours, expire_hours and train_model know how the window moves and decays.
@@ -45,7 +54,8 @@ class Product:
     has_event_time: bool
 
     def import_hours(self, hours: range) -> Reply:
-        options = [*IMPORT_OPTIONS, f"--features={self.preset.features}", "--on-workers"]
+        options = list_import_options(self.has_event_time)
+        options += f"--features={self.preset.features}", "--on-workers"
         if "sharing" in self.preset.stages:
             options[options.index("--attribute-columns=market")] += ",slot"
         if self.has_event_time:
