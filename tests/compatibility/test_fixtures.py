@@ -1,13 +1,17 @@
 """The cluster directories and model files that releases have written must still open."""
 
+import shutil
+
 import msgspec
 import numpy as np
 import pytest
 from scipy.special import expit
 
 from dualgap import Client, LocalCluster, load_model, predict_files
+from dualgap.errors import ConflictError
 from dualgap.model.linear_model import ModelMetadata
 from tests.client.interception import substitute_version
+from tests.compatibility.fixture_logs import LOG_JOBS, SERVED_VERSION_COUNT, WINDOW
 from tests.compatibility.stored_clusters import (
     ACTIVE_MODELS,
     ETCD_DIRECTORIES,
@@ -40,7 +44,8 @@ def read_versions(fixture_directory, model):
 def assert_stored_model(client, record):
     expected = record["version"]
     version = client.get_version(expected["model"], expected["version"])
-    assert {name: getattr(version, name) for name in expected} == expected
+    fields = {name: getattr(version, name) for name in expected}
+    assert msgspec.json.decode(msgspec.json.encode(fields)) == expected
     model = client.download_model(version.model, version.version)
     weights = np.zeros(record["feature_count"])
     weights[record["features"]] = record["weights"]
@@ -67,9 +72,14 @@ def test_model_file_gives_the_same_predictions(fixture_directory):
     assert model.metadata.certificate.gap == read_versions(fixture_directory, "finished")[-1]["gap"]
 
 
-@pytest.mark.parametrize(
-    "path", sorted(RELEASE_DIRECTORY.parent.glob("*/hashed.npz")), ids=lambda path: path.parent.name
-)
+def parametrize_paths(*patterns):
+    paths = sorted(path for pattern in patterns for path in RELEASE_DIRECTORY.parent.glob(pattern))
+    return pytest.mark.parametrize(
+        "path", paths, ids=lambda path: f"{path.parent.name}-{path.name}"
+    )
+
+
+@parametrize_paths("*/hashed.npz", "*/hashed.sparse", "*/hashed.parquet")
 def test_model_file_of_a_table_gives_the_same_predictions(path):
     (predictions,) = predict_files(path.with_suffix(".csv"), load_model(path))
     expected = np.loadtxt(path.with_name("hashed-predictions.txt"))
@@ -84,6 +94,8 @@ def test_versions_keep_their_weights_and_gaps(client, fixture_directory):
     for record in records:
         assert_stored_model(client, record)
         version = record["version"]
+        if version.get("is_weights_only"):
+            continue
         on_workers = version["version"] % 2 == 0
         report = client.audit_version(version["model"], version["version"], on_workers=on_workers)
         assert report.mismatches == [], version
@@ -150,10 +162,38 @@ def test_restored_backup_has_the_stored_data(fixture_directory, tmp_path):
     """The backup precedes the first import or job, which would migrate the stored dataset."""
     with open_copy(fixture_directory, tmp_path) as client:
         client.create_backup(tmp_path / "backups")
+    assert_restored_backup(tmp_path / "backups", fixture_directory)
+
+
+@parametrize_paths("*/backups.tar.xz")
+def test_stored_backup_is_restored(path, tmp_path):
+    shutil.unpack_archive(path, tmp_path, filter="data")
+    assert_restored_backup(tmp_path, path.parent)
+
+
+def assert_restored_backup(backup_directory, fixture_directory):
     with LocalCluster.start(None, 2) as cluster, Client(cluster.urls, retry_timeout=60) as client:
-        client.restore_backup(tmp_path / "backups")
+        client.restore_backup(backup_directory)
         wait_until(lambda: all(version.weights for version in client.list_versions()))
         for record in list_finished_records(fixture_directory):
             assert_stored_model(client, record)
         test_active_jobs_finish(client, fixture_directory)
         test_warm_start_uses_the_stored_model(client, fixture_directory)
+
+
+@parametrize_paths("*/logs.csv")
+def test_windows_selections_tables_and_protection_remain(path, tmp_path):
+    with open_copy(path.parent, tmp_path) as client:
+        assert not client.import_files("logs", path, window=WINDOW).added
+        assert not client.import_files("table", path.with_name("table"), replace=True).added
+        assert client.get_dataset("table").snapshot.snapshot_id == 1
+        for model, (dataset, options) in LOG_JOBS.items():
+            stored = client.get_version(model)
+            version = client.train_model(model, dataset, gap=1e-6, warm_start=True, **options)
+            assert client.get_job(version.job).job.warm_start_version == stored.version
+            assert stored.dual <= version.primal <= stored.primal + version.gap, model
+            assert client.audit_version(model).mismatches == []
+        versions = client.list_versions("served")
+        assert len(versions) == SERVED_VERSION_COUNT and versions[0].is_weights_only
+        with pytest.raises(ConflictError, match="protected"):
+            client.delete_model("served")

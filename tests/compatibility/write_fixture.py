@@ -1,4 +1,4 @@
-"""Write a cluster directory and a model file, which every later release must open.
+"""Write a cluster directory, its backup and model files, which every later release must open.
 
 Run it once for each release that changes a stored format, and never replace an existing fixture:
 
@@ -12,6 +12,7 @@ import re
 import shutil
 import sqlite3
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -32,6 +33,7 @@ from dualgap.cluster.layout import (
 from dualgap.cluster.versioned_files import write_versioned_file
 from tests.compatibility.fixed_ports import LOCK_PORT, lock_fixed_ports
 from tests.compatibility.fixture_jobs import JOBS, L1, write_rows, write_tables
+from tests.compatibility.fixture_logs import run_log_jobs
 
 MIN_UNFINISHED_ROUNDS = 5
 COLLECTION_SECONDS = 30
@@ -51,7 +53,8 @@ def run_model_jobs(client: Client) -> None:
         client.wait_for_job(model)
     client.train_model("sharded", "rows", job_id="warm", l2="2/n", gap=1e-3, warm_start=True)
     client.promote_version("promoted", "l1")
-    client.export_model("hashed", "hashed.npz")
+    for suffix in "npz", "sparse", "parquet":
+        client.export_model("hashed", f"hashed.{suffix}")
     np.savetxt("hashed-predictions.txt", *predict_files("hashed.csv", load_model("hashed.npz")))
 
 
@@ -86,6 +89,13 @@ def write_versions(client: Client) -> None:
             }
         )
     Path("versions.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(records))
+
+
+def write_backup(client: Client) -> None:
+    """One archive replaces several hundred files."""
+    with tempfile.TemporaryDirectory() as directory:
+        client.create_backup(directory)
+        shutil.make_archive("backups", "xztar", directory)
 
 
 def remove_machine_state(directory: Path) -> None:
@@ -140,11 +150,14 @@ def write_fixture(output_directory: Path, metadata: str) -> None:
                 client.import_files("rows", "rows.libsvm")
                 if metadata == "sqlite":
                     run_model_jobs(client)
+                    run_log_jobs(client)
             # A server compacts only the packs that it no longer appends to.
             with LocalCluster.start("cluster", None) as cluster, Client(cluster.urls) as client:
                 time.sleep(COLLECTION_SECONDS)
                 run_jobs(cluster, client)
                 write_versions(client)
+                if metadata == "sqlite":
+                    write_backup(client)
         remove_machine_state(cluster.directory)
 
 
