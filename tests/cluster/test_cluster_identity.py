@@ -13,7 +13,7 @@ from dualgap.cluster.ports import PortReservations
 from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.errors import UnavailableError
 from tests.client.problems import create_problem
-from tests.compatibility.stored_clusters import FIXTURE_DIRECTORIES
+from tests.compatibility.stored_clusters import ETCD_DIRECTORIES, FIXTURE_DIRECTORIES
 from tests.coordinator.web.helpers import send_request
 from tests.helpers import DUALGAP_COMMAND, wait_until
 
@@ -98,7 +98,9 @@ def test_server_without_an_intact_cluster_id_refuses_other_stores(tmp_path, star
             for path in directory.glob("marks/cluster-id"):
                 path.write_bytes(path.read_bytes()[:-1])
             expected_files = read_blob_files(directory)
-            for store_directory in other.directory, tmp_path / "empty":
+            # Since 0.4.0, a server on SQLite is a witness, which may restore an empty store.
+            is_witness = fixture.name >= "0.4.0" and fixture not in ETCD_DIRECTORIES
+            for store_directory in (other.directory, tmp_path / "empty")[: 1 if is_witness else 2]:
                 server = start_node("server", directory, store_directory)
                 assert_refusal(server, "correct --metadata-endpoints")
             assert read_blob_files(directory) == expected_files
