@@ -31,7 +31,7 @@ from tests.protocol.builders import ATTEMPT_ID, BASE, create_report
 from tests.simulation.loop import Scheduler
 
 STEP_SECONDS, HEARTBEAT_SECONDS, TICK_SECONDS = 0.05, 0.4, 0.13
-BLOCK_COUNT, SHARD_COUNT = 96, 1024
+BLOCK_COUNT, SHARD_COUNT = 192, 1024
 SLOWDOWN, SELECTION_SECONDS = 6.0, 30.0
 PHASES = ("load", "decode", "pass", "encode")
 
@@ -52,7 +52,7 @@ class Costs:
     unselected_block_count: int = 0
 
 
-PASS = Costs("pass", (0, 1.7, 9, 2.9), (0.2, 0.8, 0, 0.1), (32, 22, 10, 4), (0.3, 0.3, 0.08, 0.15))
+PASS = Costs("pass", (0, 2, 15, 1.7), (0.2, 2.6, 0.4, 0.2), (65, 12, 12, 3), (0.3, 0.3, 0.08, 0.15))
 STATISTICS = Costs(
     "statistics",
     (0, 1.3, 0.6, 0.15),

@@ -120,7 +120,7 @@ def test_progress_of_most_owners_exposes_a_straggler_before_any_report():
     forecast = times.forecast_owners(6.0)
     assert (forecast["0"], forecast["63"]) == (10.0, 42.0)
     free_times = times.compute_free_times(map(str, range(32)), forecast, 6.0)
-    assert 15 < times.plan_backups(1.0, 1.0, free_times).end_time < 17
+    assert 14 < times.plan_backups(1.0, 1.0, free_times).end_time < 15
 
 
 def test_costly_backup_tasks_raise_the_threshold_of_a_race():
@@ -154,8 +154,8 @@ def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
     worker_ids, task_count, end_time = create_times([10.0] * 7, 64).plan_backups(
         1.0, 1.0, free_times
     )
-    assert 32 <= len(worker_ids) < 52 and worker_ids == list(free_times)[: len(worker_ids)]
-    assert 20 < end_time < 21 and task_count == 16
+    assert 16 < len(worker_ids) <= 32 and worker_ids == list(free_times)[: len(worker_ids)]
+    assert 18 < end_time < 19 and task_count == 16
     assert create_times([], 64).plan_backups(1 / 16, 1 / 16, free_times).task_count == 1
     assert 16 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 17
 
@@ -166,13 +166,18 @@ def test_short_task_with_many_shards_gets_few_backup_tasks():
     assert times.plan_backups(1.0, 1.0, free_times).task_count == 3
 
 
+def test_blocks_of_many_failed_owners_give_each_survivor_two_tasks():
+    times, free_times = create_times([], 64), dict.fromkeys(map(str, range(48)), 1.0)
+    assert times.plan_backups(1.0, 1.0, free_times, failed_count=16).task_count == 6
+
+
 def test_forecast_follows_the_speed_of_the_encoding():
     times = create_times([10.0] * 7, 64)
     record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (2.0, 6.0, 1.0), 1.0, 6.0, 8.0), 9.0)
     assert times.forecast_owners(9.0) == {"63": pytest.approx(17.0)}
 
 
-@pytest.mark.parametrize(("row_seconds", "expected"), [(12.0, 11.0), (60.0, 31.0)])
+@pytest.mark.parametrize(("row_seconds", "expected"), [(12.0, 11.0), (60.0, 43.0)])
 def test_forecast_discounts_the_contention_of_a_backup_task(row_seconds, expected):
     times = create_times([10.0] * 7, 64)
     times.record_start(times._attempt.add_task(Task("63", "62", ())), 4.0, 1 / 16)

@@ -12,7 +12,7 @@ def test_undisturbed_pass_adds_little_work():
     assert statistics.mean(work) < 0.1
 
 
-@pytest.mark.parametrize(("costs", "max_time"), [(PASS, 2.2), (STATISTICS, 4.0)])
+@pytest.mark.parametrize(("costs", "max_time"), [(PASS, 2.5), (STATISTICS, 4.0)])
 def test_attempt_does_not_wait_for_workers_that_are_six_times_slower(costs, max_time):
     times, work = measure_attempts(costs, 10)
     assert max(times) < max_time and max(work) < 0.5
@@ -25,4 +25,4 @@ def test_backup_tasks_that_stall_their_workers_start_no_cascade():
 
 def test_pass_finishes_the_rows_of_a_killed_quarter_of_the_workers():
     times, work = measure_attempts(PASS, 2, killed_count=16)
-    assert max(times) < 5 and max(work) < 1.25
+    assert max(times) < 5 and max(work) < 1.0

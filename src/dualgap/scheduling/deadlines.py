@@ -25,15 +25,19 @@ TIMEOUT_FACTOR = 2.0
 OVERDUE_FACTOR = 3.5
 # Backup tasks also load and number their rows, which multiplies the time that the owner needs.
 BACKUP_COST = 3.0
-# Each task also takes this long for each shard, however few rows it has.
-TASK_SECONDS_PER_SHARD = 1e-3
+# Each task also takes this long for each shard, up to this limit, however few rows it has.
+TASK_SECONDS_PER_SHARD, MAX_FIXED_SECONDS = 3e-3, 1.2
+# Workers are often lost together. Their backup tasks are planned after this fraction of a pass.
+FAILURE_WAIT_FRACTION = 0.1
+# Each other worker then gets about this many. Larger tasks cost less, but are dearer to repeat.
+TASKS_PER_SURVIVOR = 2
 # Backup tasks compute in turn, so they slow their worker's own task down by at most this factor.
 BACKUP_CONTENTION = 2.0
 # Backup tasks load the servers, so they must be expected to save this fraction of the median time.
 MIN_GAIN = 0.1
 # Until two thirds have reported, workers on shared cores can still speed up. The gain must then be
 # this fraction, and also this many seconds or a whole median.
-MIN_EARLY_GAIN, MIN_EARLY_GAIN_SECONDS = 0.4, 2.0
+MIN_EARLY_GAIN, MIN_EARLY_GAIN_SECONDS = 0.25, 2.0
 # The loads of backup tasks delay other workers. So at most this fraction of the running owners is
 # raced at once, or this many. Forecasts start at most twice as many races in one attempt.
 MAX_RACED_FRACTION, MIN_RACE_LIMIT = 1 / 8, 2
@@ -275,21 +279,27 @@ class AttemptTimes:
         return free_times
 
     def plan_backups(
-        self, work: float, fraction: float, free_times: Mapping[str, float]
+        self, work: float, fraction: float, free_times: Mapping[str, float], failed_count: int = 1
     ) -> BackupPlan:
         """The attempt cannot end before the median worker, so all earlier ones are candidates.
 
         fraction is that of the owner's blocks. No task is mostly fixed costs, and a late backup
-        task mostly moves as a whole.
+        task mostly moves as a whole. failed_count owners are being divided at the same time.
         """
         (fixed, cost), ordered = self._estimate_backup_seconds(), sorted(free_times.values())
-        max_count = min(fraction * min(MAX_BACKUP_WORKER_COUNT, len(ordered)), work * cost / fixed)
+        max_count = fraction * min(
+            MAX_BACKUP_WORKER_COUNT, TASKS_PER_SURVIVOR * len(ordered) / failed_count, len(ordered)
+        )
+        # The first of two tasks shows whether the other is late.
+        max_count = min(max_count, max(2.0, work * cost / fixed))
         median = statistics.median_low(ordered)
         end_time, task_count = min(
             (max(median, time) + fixed + work * cost / count, count)
             for count, time in enumerate(ordered[: max(1, round(max_count))], 1)
         )
-        start_time = max(median, ordered[task_count - 1])
+        # Among these, the workers with copies are preferred, which may be worth half of a task.
+        start_time = ordered[task_count - 1]
+        start_time = max(start_time, min(median, start_time + work * cost / task_count / 2))
         worker_ids = [key for key, time in free_times.items() if time <= start_time]
         worker_ids.sort(key=free_times.__getitem__)
         end_time = max(end_time, ordered[0] + statistics.median(self._timing.backup_seconds or [0]))
@@ -297,6 +307,10 @@ class AttemptTimes:
         early_gain = max(MIN_EARLY_GAIN * median, min(median, MIN_EARLY_GAIN_SECONDS))
         gain = MIN_GAIN * median if has_quorum else early_gain
         return BackupPlan(worker_ids, task_count, end_time + gain + NOISE_SECONDS)
+
+    def get_failure_wait_seconds(self) -> float:
+        is_pass = self._attempt.request.phase == "pass"
+        return FAILURE_WAIT_FRACTION * self._timing.pass_seconds * is_pass
 
     def count_allowed_races(self) -> int:
         attempt = self._attempt
@@ -357,8 +371,9 @@ class AttemptTimes:
     def _estimate_backup_seconds(self) -> tuple[float, float]:
         """Return the fixed time of each backup task, and the rest of all for the median work."""
         fixed = TASK_SECONDS_PER_SHARD * self._attempt.request.shards.shard_count
+        fixed = min(MAX_FIXED_SECONDS, fixed)
         if typical := self._get_typical_stages():
-            return fixed, BACKUP_COST * max(0.0, sum(typical) - fixed)
+            return fixed, BACKUP_COST * max(typical.rows, sum(typical) - fixed)
         return fixed, BACKUP_COST * self._selected_fraction * self._timing.get_round_seconds()
 
     def _estimate_median(self, pending_count: int) -> float:

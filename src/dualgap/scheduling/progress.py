@@ -44,7 +44,8 @@ def estimate_stages(
     def estimate_total(seconds: float, expected: float, limit: float) -> float:
         return max(expected, seconds + OVERDUE_COST * max(0.0, seconds - limit))
 
-    row_seconds = max(min(progress.row_seconds, typical.rows), progress.row_seconds / contention)
+    row_seconds = progress.row_seconds - (contention - 1) * typical.rows
+    row_seconds = max(row_seconds, min(progress.row_seconds, typical.rows))
     slowdown = min(MAX_SLOWDOWN, max(1.0, row_seconds / max(typical.rows, 1e-6)))
     sending = typical.sending * slowdown
     match progress.seconds:
@@ -63,7 +64,10 @@ def estimate_stages(
             return StageSeconds(preparation, total, sending)
     preparation, rows, seconds = progress.seconds
     if progress.remaining_seconds:
-        total = seconds + progress.remaining_seconds / contention
+        remaining = progress.remaining_seconds
+        total = seconds + max(
+            remaining / contention, remaining - (contention - 1) * typical.sending
+        )
         return StageSeconds(preparation, rows, max(typical.sending, total))
     limit = max(sending, typical.sending * contention)
     return StageSeconds(preparation, rows, estimate_total(seconds, sending, limit))

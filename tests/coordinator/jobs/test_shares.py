@@ -188,6 +188,27 @@ def test_rows_of_killed_workers_miss_one_pass(experiment, count):
     experiment.run_during_job(kill_workers)
 
 
+def test_blocks_of_workers_that_are_killed_after_their_reports_move_at_once(
+    experiment, monkeypatch
+):
+    def delay_report(source, target, name):
+        return 2.0 * ((source, name) == ("worker-7", "RunAttemptReply"))
+
+    async def kill_workers():
+        experiment.cluster.bus.rules.append(delay_report)
+        round_number = await experiment.wait_for_attempt()
+        await asyncio.sleep(0.5)
+        experiment.cluster.bus.rules.clear()
+        for machine in experiment.cluster.list_machines("worker")[:2]:
+            machine.begin_outage(loses_power=False)
+        await experiment.wait_for_rounds(2)
+        counts = experiment.block_counts[round_number + 1]
+        assert (len(counts), counts.total()) == (WORKER_COUNT - 2, BLOCK_COUNT)
+
+    assume_long_passes(monkeypatch)
+    experiment.run_during_job(kill_workers)
+
+
 def test_slow_loader_does_not_delay_the_pass_after_a_quarter_was_killed(experiment, monkeypatch):
     """As at the target size, each survivor loads many batches of 2 s. One needs 12 s for each."""
 

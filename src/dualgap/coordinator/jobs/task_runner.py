@@ -59,6 +59,7 @@ class TaskRunner:
         self._call_tasks: dict[str, asyncio.Task[None]] = {}
         # The workers that get no further task, and those of them whose calls have failed.
         self._late_ids, self._failed_ids = {NO_WORKER}, {NO_WORKER}
+        self._failure_seconds = math.inf  # The time of the first failure.
         self._early_race_count = 0  # Those that a forecast has started.
         # The owners for whose blocks a report has arrived since the last update.
         self._reported_owner_ids: set[str] = set()
@@ -137,6 +138,7 @@ class TaskRunner:
         self._attempt.exclude_task(task_id)
         self._late_ids.add(worker_id := self._attempt.tasks[task_id].worker_id)
         self._failed_ids.add(worker_id)
+        self._failure_seconds = min(self._failure_seconds, self._get_elapsed_seconds())
         self._times.record_missing_owners(len(self._failed_ids - {NO_WORKER}))
         self._pool.has_backup_pass &= self._times.allows_backups
 
@@ -160,10 +162,7 @@ class TaskRunner:
         silence_seconds = self._times.compute_silence_seconds(seconds)
         race_count = self._times.count_allowed_races()
         late_backups = set(self._times.list_late_backups(seconds))
-        # A worker's own task is not late merely because its backup task is.
-        late_tasks = {
-            key for key in late_backups if attempt.tasks[key].worker_id not in attempt.pending_tasks
-        }
+        late_tasks: set[str] = set()
         forecast, is_blocked = self._times.forecast_owners(seconds), False
         if seconds > deadlines.late_seconds:
             missing_ids = attempt.groups.keys() & (attempt.pending_tasks.keys() | self._failed_ids)
@@ -185,13 +184,20 @@ class TaskRunner:
                         continue
                 self._late_ids.add(task.worker_id)
         self._reported_owner_ids.clear()
-        task_count = len(attempt.tasks)
+        task_count, has_owners = len(attempt.tasks), attempt.groups.keys() & attempt.pending_tasks
+        is_waiting = (
+            has_owners and seconds < self._failure_seconds + self._times.get_failure_wait_seconds()
+        )
         for task_id in list(self._open_ids):
-            is_late = attempt.tasks[task_id].worker_id in self._late_ids or task_id in late_backups
+            is_late = attempt.tasks[task_id].worker_id in self._late_ids
+            if is_waiting and task_id in self._failed_ids:
+                continue
             if is_late or task_id not in attempt.pending_tasks:
                 is_blocked |= not self._divide_task(task_id, forecast)
-                if len(attempt.tasks) - task_count >= MAX_STARTED_COUNT:
-                    break  # Many may fail at once, and heartbeats must not wait.
+            elif task_id in late_backups:
+                is_blocked |= not self._divide_task(task_id, forecast, math.inf, True)
+            if len(attempt.tasks) - task_count >= MAX_STARTED_COUNT:
+                break  # Many may fail at once, and heartbeats must not wait.
         for owner_id in sorted(forecast, key=forecast.__getitem__, reverse=True):
             if owner_id in self._open_ids and owner_id not in self._late_ids:
                 is_allowed = self._times.allows_early_race(self._early_race_count)
@@ -203,17 +209,26 @@ class TaskRunner:
             self._progress_seconds = seconds
 
     def _divide_task(
-        self, task_id: str, forecast: Mapping[str, float], end_time: float = math.inf
+        self,
+        task_id: str,
+        forecast: Mapping[str, float],
+        end_time: float = math.inf,
+        needs_idle_workers: bool = False,
     ) -> bool:
         """Start backup tasks for its missing blocks. Return False if no workers can run them, or
-        finish them well before end_time."""
+        finish them well before end_time.
+
+        Repeating a backup task on a busy worker would make the tasks of that one late too.
+        """
         attempt, pool, times = self._attempt, self._pool, self._times
         task, seconds = attempt.tasks[task_id], self._get_elapsed_seconds()
         if block_ids := attempt.list_missing_blocks(task_id):
+            busy_tasks = attempt.pending_tasks.values() if needs_idle_workers else [task]
+            excluded_ids = {item.worker_id for item in busy_tasks}
             worker_ids = [
                 key
                 for key, worker in self._workers.items()
-                if key != task.worker_id
+                if key not in excluded_ids
                 and key not in self._late_ids
                 and pool.workers.get(key) is worker
                 and not self._is_silent(key)
@@ -224,8 +239,9 @@ class TaskRunner:
             owned_count = sum(1 for _ in owned_ids)
             block_work = times.get_work(task.owner_id) / owned_count
             free_times = times.compute_free_times(worker_ids, forecast, seconds)
+            failed_count = len(self._failed_ids) - 1 if task_id in self._failed_ids else 1
             plan = times.plan_backups(
-                block_work * len(block_ids), len(block_ids) / owned_count, free_times
+                block_work * len(block_ids), len(block_ids) / owned_count, free_times, failed_count
             )
             if end_time <= plan.end_time:
                 return False

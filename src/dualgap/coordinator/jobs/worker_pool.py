@@ -92,6 +92,8 @@ class WorkerPool:
         self._attempt_time, self._attempt_fractions = 0.0, dict[str, float]()
         # The start time of the first attempt that each worker has missed since its last report.
         self._missed_times: dict[str, float] = {}
+        # The time of the heartbeat after which each silent worker was last probed.
+        self._probed_times: dict[str, float] = {}
         self._closed_id = 0, 0
         # Loads would fetch the same rows as those tasks, and duals that they are about to replace.
         self.has_backup_pass, self._deferral_end_time = False, 0.0
@@ -149,7 +151,7 @@ class WorkerPool:
         """Note a failed call. update_workers evicts the worker, or fails the job."""
         self.last_error = f"{node_id}: {error}"
         self._consecutive_errors[node_id] += is_own_fault
-        if is_own_fault and node_id in self.workers and not isinstance(error, CallTimeoutError):
+        if node_id in self.workers and not isinstance(error, CallTimeoutError):
             self._tasks.start_task(self._probe_worker(node_id))
         if self._term.is_error_transient(error):
             return
@@ -345,6 +347,10 @@ class WorkerPool:
             )  # It has pulled a later model, so it is only slow.
         if membership.time > member.last_heartbeat_time + membership.min_absence_seconds:
             self._missed_times.pop(worker_id, None)  # A pause counts from the last heartbeat.
+            # Between two attempts no call fails, and its blocks could load during the commit.
+            if self._probed_times.get(worker_id) != member.last_heartbeat_time:
+                self._probed_times[worker_id] = member.last_heartbeat_time
+                self._tasks.start_task(self._probe_worker(worker_id))
         if (missed_time := self._missed_times.get(worker_id, math.inf)) < self._attempt_time:
             report_time = self._attempt_time + self._timing.get_round_seconds()
             if membership.time > max(missed_time + deadline_seconds, report_time):
