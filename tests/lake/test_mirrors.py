@@ -225,3 +225,28 @@ def test_workers_must_have_one_table(disks):
     write_deltalake(disks / "c/logs/table", create_rows(200))
     with pytest.raises(InvalidInputError, match="the workers have different tables"):
         disks.import_files("logs/table")
+
+
+@pytest.mark.parametrize("on_workers", [False, True])
+def test_new_feature_is_read_from_the_files_that_have_it(
+    shared_client, unique_name, path, on_workers
+):
+    def mirror_table(columns, crosses=()):
+        options = ReadOptions(feature_columns=columns, crosses=crosses)
+        location = unique_name if on_workers else path
+        result = shared_client.import_files(
+            unique_name, location, options, on_workers=on_workers, replace=True
+        )
+        require_rows(shared_client, unique_name, pa.table(DeltaTable(path).scan()), options)
+        return len(result.added), len(result.skipped), len(result.deleted)
+
+    shutil.rmtree(path)
+    write_deltalake(path, create_rows(0, 2).slice(1), partition_by="market")
+    rows = create_rows(100, 1).append_column("Device", pa.array(["a"]))
+    write_deltalake(path, rows, mode="append", schema_mode="merge")
+    assert mirror_table(("id",)) == (2, 0, 0)
+    assert mirror_table(("id", "device")) == (1, 1, 1)
+    assert mirror_table(("id", "device", "user")) == (2, 0, 2)
+    assert mirror_table(columns := ("id", "device", "user", "market")) == (2, 0, 2)
+    assert mirror_table(columns, (("id", "device"),)) == (1, 1, 1)
+    assert mirror_table(columns, (("id", "device"),)) == (0, 2, 0)

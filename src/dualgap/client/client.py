@@ -175,9 +175,10 @@ class Client:
         table: Any,
         read_options: ReadOptions = DEFAULT_READ_OPTIONS,
         *,
-        name: str = "table",
+        name: str | None = None,
         negative_sampling_rate: float = 1.0,
         replace: bool = False,
+        overwrite: bool = False,
         append: bool = False,
         window: str | None = None,
         dry_run: bool = False,
@@ -185,9 +186,10 @@ class Client:
     ) -> ImportResult:
         """Add a DataFrame of pandas or Polars, a dict of columns, or an Arrow table or stream.
 
-        It becomes the partition called name, as its Parquet file would with import_files, and
-        passes through such a file in the temporary directory. table may also be a Table of
-        pyiceberg, a DeltaTable or the path of either, to which snapshot applies.
+        It becomes one partition, as its Parquet file would with import_files, and passes through
+        such a file in the temporary directory. name stands for that file's path, so overwrite needs
+        it. table may also be a Table of pyiceberg, a DeltaTable or the path of either, to which
+        snapshot applies.
         """
         if hasattr(table, "metadata_location"):
             table = table.metadata_location
@@ -200,6 +202,7 @@ class Client:
                 read_options,
                 negative_sampling_rate=negative_sampling_rate,
                 replace=replace,
+                overwrite=overwrite,
                 append=append,
                 window=window,
                 dry_run=dry_run,
@@ -209,10 +212,12 @@ class Client:
             from dualgap.client.datasets.frames import import_frame, save_frame
 
         get_snapshot(None, snapshot)
+        if overwrite and not name:
+            raise InvalidInputError("overwrite needs the name of the partition to replace")
         options = ImportOptions(
             negative_sampling_rate,
             max_invalid_rows=read_options.max_invalid_rows,
-            rules=ImportRules(replace, append=append, window=_parse_window(window)),
+            rules=ImportRules(replace, None, overwrite, append, _parse_window(window)),
             dry_run=dry_run,
         )
         with save_frame(table, name) as path:

@@ -202,7 +202,7 @@ def _require_plain_directory(directory: Location) -> None:
         if has_table_log(directory, name):
             remedy = f"its log {name!r} is not read, so export the table as Parquet"
             if name in ("_delta_log", "metadata"):
-                remedy = "only `import` and `train` read it, as their only FILE"
+                remedy = "pass the whole table to `import` or `train`, as their only FILE"
             raise InvalidInputError(
                 f"{directory} is a table of {table_format}, whose files may hold deleted or "
                 f"uncommitted rows; {remedy}"

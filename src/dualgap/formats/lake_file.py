@@ -57,9 +57,9 @@ class LakeParquetFile(RetryingParquetFile):
         """Omit the partition columns, and those that were added after the file was written."""
         return [self._stored_fields[name].name for name in names if name in self._stored_fields]
 
-    def describe_mapping(self) -> str:
+    def list_column_mapping(self) -> list[tuple[str, ...]]:
         """It changes when a stored column is renamed, dropped or converted, not by a new one."""
-        return repr(sorted(self._list_leaves(self._schema, self._stored_schema)))
+        return sorted(self._list_leaves(self._schema, self._stored_schema))
 
     def count_rows(self, indices: Sequence[int]) -> int:
         return int(np.count_nonzero(self._create_mask(indices)))

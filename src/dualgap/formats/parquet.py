@@ -99,10 +99,9 @@ class ParquetSource(Source):
         groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))
         return int(self._metadata.num_rows or sum(group.num_rows for group in groups))
 
-    def describe_column_mapping(self) -> str:
+    def list_column_mapping(self) -> list[tuple[str, ...]]:
         with open_file(self.request, self._metadata) as file:
-            mapping: str = file.describe_mapping()
-        return mapping
+            return list(file.list_column_mapping())
 
     def list_part_bounds(self) -> Sequence[int]:
         """A part is the fewest consecutive row groups that have enough rows."""

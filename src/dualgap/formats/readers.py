@@ -48,7 +48,7 @@ class SourceProperties(NamedTuple):
     vector_sizes: dict[str, int]
     absent_columns: tuple[str, ...]
     part_bounds: tuple[int, ...]
-    column_mapping: str
+    column_mapping: list[tuple[str, ...]]
 
 
 def describe_source(
@@ -56,7 +56,7 @@ def describe_source(
 ) -> SourceProperties:
     source = open_source(path, options, lake_file=lake_file)
     with translate_errors(source.request.path):
-        column_mapping = source.describe_column_mapping() if lake_file else ""
+        column_mapping = source.list_column_mapping() if lake_file else []
         row_count = source.estimate_row_count()
         part_bounds = tuple(source.list_part_bounds())
         label_ranges, vector_sizes = source.find_label_ranges(), source.find_vector_sizes()

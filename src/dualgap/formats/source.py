@@ -179,8 +179,11 @@ class Source(ABC):
         """
         return ()
 
-    def describe_column_mapping(self) -> str:
-        """Return which stored column has each column of the request's lake_file."""
+    def list_column_mapping(self) -> list[tuple[str, ...]]:
+        """Return an entry for each column that the request's lake_file stores.
+
+        It has the table's and the file's name at each level of the column, and then its type.
+        """
         raise NotImplementedError
 
     def count_earlier_positions(self) -> int:

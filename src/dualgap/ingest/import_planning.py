@@ -95,6 +95,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
     With an unhashed_chunk_count, content_digest is incomplete until add_chunk_digests.
     read_key is that of FilePath. is_recalled means that only it and content_digest are known, from
     a stored partition, and that the file must be described before it can be parsed.
+    stored_columns are those of a table that its data file has, or has a partition value for.
     """
 
     name: str
@@ -109,6 +110,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
     unhashed_chunk_count: int = 0
     read_key: int = 0
     is_recalled: bool = False
+    stored_columns: frozenset[str] = frozenset()
 
     def add_chunk_digests(self, digests: bytes) -> "SourceDescription":
         digest = compute_digest(self.content_digest.encode() + digests)

@@ -79,10 +79,14 @@ def require_unmodified(file: SourceFile) -> None:
 
 def describe_data_file(file: SourceFile, options: ReadOptions) -> SourceDescription:
     """Only the footer is read, because the log identifies the content."""
+    from dualgap.formats.tables.arrow_types import normalize_name  # It imports pyarrow.
+
     assert file.lake_file
     path = parse_location(file.name)
     properties = describe_source(path, options, file.lake_file)
-    content = file.lake_file.data_file.key, properties.column_mapping, properties.row_parameters
+    data_file, mapping = file.lake_file.data_file, properties.column_mapping
+    content = data_file.key, repr(mapping), properties.row_parameters
+    columns = [*(entry[:-1:2] for entry in mapping), *zip(data_file.decode_partition_values())]
     return SourceDescription(
         str(path),
         compute_digest(msgspec.json.encode(content, order="sorted")),
@@ -92,6 +96,7 @@ def describe_data_file(file: SourceFile, options: ReadOptions) -> SourceDescript
         absent_columns=properties.absent_columns,
         part_bounds=properties.part_bounds,
         read_key=file.compute_read_key(options),
+        stored_columns=frozenset(".".join(map(normalize_name, names)) for names in columns),
     )
 
 

@@ -392,7 +392,7 @@ def require_same_specification(
         actual = _adopt_numeric_columns(actual, expected)
         fields = _list_fields(actual)
         difference = "; ".join(
-            f"{name} is {fields[name]!r}, expected {value!r}"
+            _describe_difference(name, fields[name], value)
             for name, value in _list_fields(expected).items()
             if fields[name] != value
         ) or _describe_type_conflicts(actual, expected)
@@ -403,6 +403,18 @@ def require_same_specification(
             f"{actual_source}: the feature specification differs from that of {expected_source}: "
             f"{difference}"
         )
+
+
+def _describe_difference(name: str, actual: Any, expected: Any) -> str:
+    """Of two lists of columns or crosses, omit the items that both have."""
+    if isinstance(actual, tuple) and set(actual) & set(expected):
+        changes = {"also has": {*actual} - {*expected}, "lacks": {*expected} - {*actual}}
+        return f"{name} " + " and ".join(
+            f"{verb} {', '.join(map(repr, sorted(items)))}"
+            for verb, items in changes.items()
+            if items
+        )
+    return f"{name} is {actual!r}, expected {expected!r}"
 
 
 def _describe_remedy(actual: ColumnHashing, expected: ColumnHashing) -> str:
@@ -417,7 +429,10 @@ def _describe_remedy(actual: ColumnHashing, expected: ColumnHashing) -> str:
     elif actual.version >= FIRST_TYPED_VERSION and (
         actual.list_features() != expected.list_features()
     ):
-        return ". To let columns and crosses change, import with --feature-columns"
+        return (
+            ". To let columns and crosses change, import with --feature-columns; to skip a new "
+            "column, list it in --ignore-columns"
+        )
     else:
         return ""
     return f". Read the files, or if they are stored import them into a new dataset, with {option}"

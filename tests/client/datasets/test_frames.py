@@ -77,3 +77,35 @@ def test_invalid_table_is_refused_under_its_name(shared_client, unique_name, tab
     with pytest.raises(InvalidInputError, match=message):
         shared_client.import_table(unique_name, table, name="hour-1")
     assert unique_name not in shared_client.list_datasets()
+
+
+def test_named_table_is_overwritten_in_its_position(shared_client, unique_name):
+    def import_rows(start, conversion, **options):
+        ids = list(range(start, start + 50))
+        table = {"label": [0, 1] * 25, "id": ids, "conversion": [conversion] * 50}
+        read_options = ReadOptions(extra_label_columns=("conversion",))
+        return shared_client.import_table(unique_name, table, read_options, **options)
+
+    first = import_rows(0, 0, name="hour-1").added
+    second = import_rows(100, 0, name="hour-2").added
+    for start, conversion in ((0, 1), (200, 0)):
+        with pytest.raises(ConflictError, match="--overwrite"):
+            import_rows(start, conversion, name="hour-1")
+    with pytest.raises(InvalidInputError, match="overwrite needs the name"):
+        import_rows(0, 1, overwrite=True)
+    result = import_rows(0, 1, name="hour-1", overwrite=True)
+    assert [part.identity for part in result.deleted] == [first[0].identity]
+    assert result.partitions == (*result.added, *second)
+    assert not import_rows(0, 1, name="hour-1", overwrite=True).added
+    shared_client.delete_partitions(unique_name, ["hour-1"])
+    assert shared_client.get_dataset(unique_name).partitions == second
+
+
+def test_refusal_names_only_the_columns_that_differ(shared_client, unique_name):
+    table = {"label": [0, 1], "site": ["a", "b"], "slot": ["a", "b"]}
+    shared_client.import_table(unique_name, table)
+    table["device"] = ["c", "d"]
+    with pytest.raises(ConflictError, match=r"columns also has 'device'\. .*--ignore-columns"):
+        shared_client.import_table(unique_name, table)
+    options = ReadOptions(ignore_columns=("device",))
+    assert len(shared_client.import_table(unique_name, table, options).partitions) == 1

@@ -18,15 +18,17 @@ from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError
 from dualgap.formats.tables.cells import CONVERSION_ERRORS
 from dualgap.protocol.import_decision import ImportResult
-from dualgap.protocol.records import Partition
+from dualgap.protocol.records import FilePath, Partition
 from dualgap.schema.specification import FeatureSpecification, ReadOptions
 
 ROW_GROUP_ROW_COUNT = 2**17
+DEFAULT_NAME = "table"
 
 
 @contextmanager
-def save_frame(table: Any, name: str) -> Iterator[Path]:
+def save_frame(table: Any, name: str | None) -> Iterator[Path]:
     """Yield a temporary file with the rows of table. Errors have name instead of its path."""
+    name = name or DEFAULT_NAME
     if not (isinstance(table, dict) or hasattr(table, "__arrow_c_stream__")):
         raise InvalidInputError(
             f"table has the type {type(table).__name__}; expected a DataFrame, a dict of columns, "
@@ -72,11 +74,11 @@ async def import_frame(
     connection: Connection,
     dataset: str,
     path: Path,
-    name: str,
+    name: str | None,
     read_options: ReadOptions,
     options: ImportOptions,
 ) -> ImportResult:
-    """Its partition has no paths, like that of a matrix."""
+    """Without a name, its partition has no paths, like that of a matrix."""
     files = LocalFiles(read_options)
 
     async def list_sources(
@@ -87,9 +89,10 @@ async def import_frame(
             [path], replace(read_options, dataset_specification=specification)
         )
         (source,) = files.create_listing(connection.blobs).sources
-        description = replace(source.description, name=name)
+        description = replace(source.description, name=name or DEFAULT_NAME)
+        paths = (FilePath(name, content_digest=description.content_digest),) if name else ()
         return Listing(
-            [dataclasses.replace(source, description=description, paths=(), file_keys=())]
+            [dataclasses.replace(source, description=description, paths=paths, file_keys=())]
         )
 
     try:

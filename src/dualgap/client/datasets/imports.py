@@ -26,7 +26,7 @@ from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
 from dualgap.client.datasets.partition_repair import PartitionRepair
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.sources import Listing, Source, SourceLister, merge_equal_files
-from dualgap.client.datasets.table_mirrors import adapt_rules
+from dualgap.client.datasets.table_mirrors import adapt_rules, omit_outdated_partitions
 from dualgap.client.session.connection import Connection
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
 from dualgap.ingest.copies import find_copies
@@ -195,6 +195,8 @@ class _ImportPlanner:
         # With --overwrite or a table, a file is read again if its partition lacks an extra column.
         columns, backfills = specification.extra_columns, rules.overwrite or snapshot
         kept = [part for part in stored if not backfills or part.extra_columns == columns]
+        if snapshot and record:
+            kept = omit_outdated_partitions(record, kept, specification, descriptions)
         known = find_known_partitions(descriptions, kept, self._options.negative_sampling_rate)
         plans = self._plan_partitions(sources, kept)
         written = await self._write_partitions(stored, sources, plans)

@@ -1,11 +1,14 @@
 """The rules for a dataset that mirrors a snapshot of a Delta Lake or Iceberg table."""
 
 import dataclasses
+from collections.abc import Sequence
 
 from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.ingest.import_planning import SourceDescription
 from dualgap.lake.snapshots import Snapshot, TableListing
 from dualgap.protocol.import_decision import ImportRules
-from dualgap.protocol.records import Dataset
+from dualgap.protocol.records import Dataset, Partition
+from dualgap.schema.specification import FeatureSpecification
 
 
 def get_snapshot(table: TableListing | None, requested_id: int | None) -> Snapshot | None:
@@ -42,3 +45,23 @@ def adapt_rules(
     elif snapshot:  # The window stays, as it does for files.
         rules = dataclasses.replace(rules, replace=True, missing="keep")
     return dataclasses.replace(rules, append=True) if snapshot else rules
+
+
+def omit_outdated_partitions(
+    record: Dataset,
+    partitions: Sequence[Partition],
+    specification: FeatureSpecification,
+    sources: Sequence[SourceDescription],
+) -> list[Partition]:
+    """Omit those that were read without a feature of specification that their data file has."""
+    columns = {source.content_digest: source.stored_columns for source in sources}
+    absent_features = {
+        digest: specification.list_features_absent_from(record.get_specification(part))
+        for digest, part in {part.options_digest: part for part in partitions}.items()
+    }
+
+    def is_outdated(part: Partition) -> bool:
+        stored_columns = columns.get(part.identity.partition("-")[0], frozenset())
+        return any(map(stored_columns.issuperset, absent_features[part.options_digest]))
+
+    return [part for part in partitions if not is_outdated(part)]
