@@ -19,6 +19,7 @@ columns and omits the deleted rows. Parts, event time, windows, labels, attribut
 
 A partition's content digest hashes the log's entry, its deletes, its partition values, and the stored column behind each of the table's columns. So a new column keeps the stored
 partitions and their duals, whereas a column that is dropped and added again under its name does not.
+A stored file is also parsed again if the options gain a feature or a cross whose columns it has ([why](user-trial-0.4.0.md)).
 
 `FilePath.read_key` hashes a file's fingerprint with the stated options. If an import lists a stored key, it takes the description from the partition. If that file must be parsed after
 all, as for lost blobs, the import lists again without any keys. The mechanism is the same for data files and plain objects. pyarrow's listing has no ETag, and its time has whole seconds,
