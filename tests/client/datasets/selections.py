@@ -62,14 +62,14 @@ class Scenario:
         tables = [table.query(query).dropna(subset=label).drop(columns=others) for table in tables]
         self.import_tables(tables, replace(options, label_column=label), dataset, **arguments)
 
-    def train_model(self, dataset="", gap=GAP, **options):
+    def train_model(self, dataset="", **options):
         name = self.name + dataset
-        return self.client.train_model(name, name, l2="10/n", gap=gap, **options)
+        return self.client.train_model(name, name, l2="10/n", gap=GAP, **options)
 
     def require_equal_jobs(self, label, where, **options):
         actual = self.train_model(label_column=label, where=where, **options)
         expected = self.train_model("-own", **options | {"warm_start": False})
-        assert actual.primal == pytest.approx(expected.primal, abs=actual.target_gap)
+        assert actual.primal == pytest.approx(expected.primal, abs=GAP)
         models = [self.client.download_model(item.model).metadata for item in (actual, expected)]
         assert models[0].row_count == models[1].row_count
         assert models[0].weight_sum == pytest.approx(models[1].weight_sum)

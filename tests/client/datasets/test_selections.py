@@ -96,13 +96,12 @@ def test_partition_without_an_unexpired_selected_row_is_omitted(scenario):
     scenario.require_equal_jobs("click", "market=de", half_life="1h")
 
 
-# Hinge loss can stall below a gap of 1e-6 (docs/algorithm.md).
-@pytest.mark.parametrize(("loss", "gap"), [("logistic", GAP), ("hinge", 1e-6)])
-def test_conditions_keep_the_sampling_rate(scenario, loss, gap):
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+def test_conditions_keep_the_sampling_rate(scenario, loss):
     tables = [create_logs(0)]
     scenario.import_tables(tables, negative_sampling_rate=0.25)
     scenario.import_selection(tables, "click", "market == 'de'", negative_sampling_rate=0.25)
-    scenario.require_equal_jobs("click", "market=de", loss=loss, gap=gap)
+    scenario.require_equal_jobs("click", "market=de", loss=loss)
 
 
 @pytest.mark.parametrize(("label", "where", "query"), SELECTIONS[3:6])

@@ -167,7 +167,7 @@ def has_overshot(
 
 
 def compute_scale_change(
-    problem: Problem, safeguard: Safeguard, signals: Signals, hold_fraction: float
+    problem: Problem, safeguard: Safeguard, signals: Signals, hold_fraction: float, pass_count: int
 ) -> float:
     """Return the change of log(rho_scale). safeguard includes the step of signals."""
     if safeguard.step_count == 1 or safeguard.step_fraction < 1:
@@ -184,7 +184,8 @@ def compute_scale_change(
     change += tuning.curvature_weight * math.log(signals.row_curvature)
     row, feature, _ = signals.residuals
     # With large values, a few misclassified rows dominate F. A larger rho delays their correction.
-    if not problem.has_large_values:
+    # Repeated passes leave no noise, so the term would only raise rho until the weights freeze.
+    if pass_count == 1 and not problem.has_large_values:
         excess_ratio = row / max(row / _MAX_NOISE_RATIO, _MIN_NOISE_RATIO * feature)
         change += tuning.noise_weight * math.log(max(1.0, excess_ratio))
     change = min(_MAX_INCREASE, max(-_MAX_DECREASE, change))

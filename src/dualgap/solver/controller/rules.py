@@ -104,7 +104,9 @@ def update_controller(
     cost = max(signals.slack_cost, row / _MAX_HOLD_RESIDUAL_RATIO)
     tuning = Tuning(problem)
     hold_fraction = min(1.0, tuning.slack_fraction * problem.target_gap / cost) ** _HOLD_EXPONENT
-    change = rho.compute_scale_change(problem, safeguard, signals, hold_fraction)
+    change = rho.compute_scale_change(
+        problem, safeguard, signals, hold_fraction, count_passes(problem)
+    )
     min_objective = controller.min_objective
     if signals.objective is not None:
         min_objective = min(min_objective, signals.objective)
