@@ -90,6 +90,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [hashing-conformance.md](hashing-conformance.md) | Checking hashing version 4 from its page alone | Record |
 | [selections.md](selections.md) | Extra labels, attributes and `--where` | Current |
 | [lake-tables.md](lake-tables.md) | Delta Lake and Iceberg tables, `import_table`, and imports of unchanged objects | Current |
+| [user-trial-0.4.0.md](user-trial-0.4.0.md) | A new user's way from the tutorial to lake tables, DataFrames, backups and serving | Record |
 | [event-time.md](event-time.md) | `--time-column`, `--window` and half-lives in hours | Current |
 | [changing-columns.md](changing-columns.md) | `--feature-columns`, and adding a column or a cross | Current |
 | [scale-trial.md](scale-trial.md) | Sparse models, the feature sketch and changing columns on running clusters | Record |

@@ -109,3 +109,10 @@ def test_refusal_names_only_the_columns_that_differ(shared_client, unique_name):
         shared_client.import_table(unique_name, table)
     options = ReadOptions(ignore_columns=("device",))
     assert len(shared_client.import_table(unique_name, table, options).partitions) == 1
+
+
+def test_refusal_of_an_unknown_column_names_its_option(shared_client, unique_name):
+    table = {"label": [0, 1], "conversion": [0, 1], "site": ["a", "b"]}
+    options = ReadOptions(extra_label_columns=("conversion",), numeric_columns=("price",))
+    with pytest.raises(InvalidInputError, match="no column 'price' for --numeric-columns"):
+        shared_client.import_table(unique_name, table, options)

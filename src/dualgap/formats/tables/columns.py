@@ -188,13 +188,17 @@ def list_absent_columns(
     return tuple(sorted(names.intersection(schema.absent_names)))
 
 
+def _find_stated_features(schema: TableSchema, options: ReadOptions) -> set[str]:
+    numeric = schema.find_columns(options.numeric_columns, "--numeric-columns")
+    return numeric | schema.find_columns(options.categorical_columns, "--categorical-columns")
+
+
 def _ignore_extra_labels(
     schema: TableSchema, request: ReadRequest, labels: Sequence[str]
 ) -> ReadRequest:
     """A stored role keeps them out of the features of later files, also those of a warm start."""
     options = request.options
-    stated = options.numeric_columns + options.categorical_columns
-    if conflicts := sorted(schema.find_columns(stated, "a role").intersection(labels)):
+    if conflicts := sorted(_find_stated_features(schema, options).intersection(labels)):
         raise InvalidInputError(f"an extra label cannot be a feature: {format_names(conflicts)}")
     # A label or a weight among them is refused later, with a better message.
     targets = options.label_column, options.weight_column, options.offset_column
@@ -243,7 +247,7 @@ def _select_features(
         names = stored_names
     else:
         candidates = {*hashing.numeric_columns, *hashing.categorical_columns}
-        roles = schema.find_columns(options.numeric_columns + options.categorical_columns, "a role")
+        roles = _find_stated_features(schema, options)
         if unselected := sorted(roles - names - stored_names):
             raise InvalidInputError(
                 "these columns have a role, but are not in --feature-columns: "
