@@ -250,10 +250,17 @@ class PassRunner:
 def _shuffle_tiles(
     tiles: Integers, call_size: int, generator: np.random.Generator
 ) -> Iterator[Integers]:
-    """Yield random parts. Many tiles are shuffled in strided slices, while the first ones run."""
+    """Yield random parts. Many tiles are shuffled in slices, while the first ones run.
+
+    A slice has a random tile of each consecutive group. With the same slices in every pass, the
+    local model would follow the error that the duals of one slice share.
+    """
     slice_count = -(-len(tiles) // _MAX_SHUFFLED_TILE_COUNT)
-    for first in generator.permutation(slice_count):
-        shuffled = generator.permutation(tiles[first::slice_count])
+    starts = np.arange(0, len(tiles), slice_count)
+    rotations = generator.integers(slice_count, size=len(starts))
+    for index in range(slice_count):
+        indices = starts + (rotations + index) % slice_count
+        shuffled = generator.permutation(tiles[indices[indices < len(tiles)]])
         for start in range(0, len(shuffled), call_size):
             yield shuffled[start : start + call_size]
 
