@@ -31,7 +31,7 @@ from tests.protocol.builders import ATTEMPT_ID, BASE, create_report
 from tests.simulation.loop import Scheduler
 
 STEP_SECONDS, HEARTBEAT_SECONDS, TICK_SECONDS = 0.05, 0.4, 0.13
-BLOCK_COUNT, SHARD_COUNT = 192, 1024
+SHARD_COUNT = 1024
 SLOWDOWN, SELECTION_SECONDS = 6.0, 30.0
 PHASES = ("load", "decode", "pass", "encode")
 
@@ -50,9 +50,13 @@ class Costs:
     preparation_seconds: float = 0.0
     encoded_shard_count: int = SHARD_COUNT
     unselected_block_count: int = 0
+    block_count: int = 192
 
 
 PASS = Costs("pass", (0, 2, 15, 1.7), (0.2, 2.6, 0.4, 0.2), (65, 12, 12, 3), (0.3, 0.3, 0.08, 0.15))
+SHORT_PASS = Costs(
+    "pass", (0, 1.7, 9, 2.9), (0.2, 0.8, 0, 0.1), (32, 22, 10, 4), PASS.sigmas, block_count=96
+)
 STATISTICS = Costs(
     "statistics",
     (0, 1.3, 0.6, 0.15),
@@ -125,8 +129,9 @@ class FluidCluster:
         )
         servers = ShardServers.create(["server"] * SHARD_COUNT)
         fields = "", "", "plan", BASE, 1, 0, parameters, servers, (), None, self.costs.phase, 300.0
+        block_count = self.costs.block_count
         selected_ids = {
-            key: tuple(range(index * BLOCK_COUNT, (index + 1) * BLOCK_COUNT))
+            key: tuple(range(index * block_count, (index + 1) * block_count))
             for index, key in enumerate(self.ids)
         }
         others = (-1,) * self.costs.unselected_block_count
@@ -169,7 +174,7 @@ class FluidCluster:
             return None
         costs = np.array(self.costs.owner)
         if is_backup := isinstance(request, RunTask):
-            fraction, request = len(request.blocks) / BLOCK_COUNT, request.attempt
+            fraction, request = len(request.blocks) / self.costs.block_count, request.attempt
             costs = np.add(self.costs.fixed_backup, fraction * np.array(self.costs.backup))
         reply = asyncio.get_running_loop().create_future()
         control = AttemptControl(request, self.get_time)
