@@ -73,3 +73,14 @@ The cores were shared, so its holder was often preempted. A container's quota wo
 | Huge pages | The workers of the fourth run had 700 to 2,000 faults without one. Whether those were records is unknown; `MADV_COLLAPSE` was not tried |
 | Half of the probes' sums serve only an interrupted pass | 3% of a pass. Computing them afterwards would slow the slowest workers |
 | A tiny job's round | Its step has 8 passes, which are two thirds of a worker's solver time. Four workers used 47 and 42 ms per round, against 36 and 33 in 0.3.0 |
+
+## Against 0.3.0
+
+**The scans and the pass remain slower than in 0.3.0.** `benchmarks.row_stages` ran three times alternately, with 10M Criteo-like rows on 8 shared cores, at load averages of 55 to 80.
+Equal runs differed by a factor of two or three, so these speedups replace none of [the earlier ones](page-walks.md).
+
+| Statistics | Pass | Evaluation | The worker's CPU time for the job |
+|---|---|---|---|
+| 0.77, 0.47, 0.42 | 2.4, 0.84, 0.66 | 2.6, 0.98, 0.66 | 1.84, 1.69, 1.61 |
+
+None of the changes above is in a row kernel. In process, these statistics took 6.2 to 6.6 CPU seconds in user mode, and 5.9 to 6.6 at 9244b626, with equal bytes.
