@@ -125,7 +125,9 @@ class ModelReader:
             raise InvalidInputError(f"matrix has shape {matrix.shape}; expected 2 dimensions")
         if matrix.shape[1] > model.feature_count:
             matrix = matrix[:, : model.feature_count]
-        if scipy.sparse.issparse(matrix):
+        if (dense_weights := model.sparse_weights.get_dense_array()) is not None:
+            weights = dense_weights[: matrix.shape[1]]
+        elif scipy.sparse.issparse(matrix):
             weights = model.sparse_weights.take(matrix.indices)
             # Each entry gets a column of its own, so no array has an element for every feature.
             parts = matrix.data, np.arange(len(weights), dtype=matrix.indptr.dtype), matrix.indptr

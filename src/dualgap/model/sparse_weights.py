@@ -84,6 +84,10 @@ class SparseWeights:
         """Spend a bounded amount of memory on faster lookups. Later calls do nothing."""
         self._cache_dense_array(MAX_SCORING_DENSE_FEATURE_COUNT)
 
+    def get_dense_array(self) -> Floats | None:
+        """Return the cached array of a small model, which has a final 0 and must not be changed."""
+        return self._dense
+
     def take(self, features: Integers) -> Floats:
         """Return the weights of nonnegative features, and 0 for those beyond feature_count."""
         if self._dense is not None:
