@@ -153,6 +153,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [review.md](review.md) | Reviews of the code and its assumptions | Record |
 | [safety-review.md](safety-review.md) | Safety faults of the first version | Record |
 | [release.md](release.md) | Checks of 0.2.0 | Record |
+| [release-0.4.0.md](release-0.4.0.md) | Fixtures, installation, earlier bugs and small inputs of 0.4.0 | Record |
 | [promise_check_0.2.0.md](promise_check_0.2.0.md) | Independent check of the promises before 0.2.0 | Record |
 | [promise_check_0.4.0.md](promise_check_0.4.0.md) | Independent check of the durability protocol before 0.4.0 | Record |
 | [row-engine-check.md](row-engine-check.md) | Independent check of the row engine: arithmetic, rounds and portability | Record |

@@ -1,6 +1,6 @@
 # The image and the Helm chart
 
-No container engine was available. The Dockerfile's commands ran in a Debian 13 tree from `debootstrap`, which was also the first run on Python 3.13.
+No container engine was available. The Dockerfile's commands ran in a Debian 13 tree from `debootstrap`, which was also the first run on Python 3.13. They ran again after the extras for tables were added.
 
 ## Kernels for other processors
 
