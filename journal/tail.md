@@ -21,7 +21,7 @@ Forecasts also start after 2 s of rows instead of half of them, and start at mos
 ## A model with the measured costs
 
 The simulator's jobs have no fixed costs, and local workers share their cores. `python -m tests.scheduling.fluid_cluster` therefore runs the real `TaskRunner` and `AttemptControl` against workers
-that only consume virtual time. A pass takes 13.6 s and the statistics 2.05 s on the median worker, machines differ with a sigma of 0.15, and a backup task of a sixteenth takes 5.3 s on an idle worker.
+that only consume virtual time. For this section, a pass took 13.6 s and the statistics 2.05 s on the median worker, machines differ with a sigma of 0.15, and a backup task of a sixteenth took 5.3 s on an idle worker.
 Slow workers are 6 times slower, and are selected again at a random time. With the earlier rules, it gave what the run had shown. Seconds are the mean and the 90th percentile of 40 attempts, or of 12 in the last two rows:
 
 | Workers | Statistics before | After | Pass before | After | The pass's extra work before | After |
@@ -52,7 +52,30 @@ If workers die between two attempts, the survivors load their blocks in batches 
 With the target's block table, links of 110 MB/s and three loaders that are 6 times slower, most had finished after 24 s, and the last after 53 s. Idle workers now take that queue, which gives 30 s.
 An overdue batch is also repeated 2 s after two thirds have become idle, instead of 11 s.
 
-Backup tasks for all killed workers and a move before the pass are estimated to take equally long, so whichever applies is kept.
+## The fourth run
+
+It had the changes above, on 16 workers with slower cores. Its statistics closed at 6.5 to 7.8 s. Its refreshes' passes had medians of 22 to 24 s, and closed at 29 to 36 s. No share changed, so no move between jobs has run at this size.
+
+| Observation | Cause | Change |
+|---|---|---|
+| The statistics still had 13 tasks for one owner | It had 432 shards, and a task's fixed time was 2 s, not 0.4 | 3 ms per shard, up to 1.2 s, and at least two tasks |
+| One helper that became slow was raced 10 s later, and another never | Its slowdown was divided by 2 for its backup task, and the required gain was 10 s | 1 is subtracted instead, and the early gain is 0.25 medians |
+| Four workers were killed during the statistics, and evicted only by the pass, 9 s later | Only a failed call for its own task probed a worker | So do a failed backup task and an overdue heartbeat. The blocks then load beside the servers' step |
+| That pass took 64 s, and repeated 31 backup tasks on timeouts | Each survivor had a queue of four. Repeating a task on a busy worker made that one's tasks late, until few workers were left | A timeout repeats a task only on an idle worker, and marks no worker as late |
+| The same | Each killed owner was divided among all survivors, before the others were known | The leader waits a tenth of a pass, and gives each survivor two tasks |
+
+Wrong guess: that backup tasks for all killed workers and a move before the pass take equally long. The tasks left an error in the frequent columns, so two more passes followed, and the rows were loaded again.
+
+The model now has this run's costs: 18.7 s for a pass, and 9.1 s for a backup task of a sixteenth, of which 4.3 s load rows without spare copies. These changes have not run on separate machines yet.
+
+| The model's pass | Before | After |
+|---|---|---|
+| 64 workers, none slow | 27.0, 29.5 | 26.8, 29.4 |
+| 3 slow | 36.1, 43.2 | 36.0, 43.0 |
+| 3 slow, and 16 killed in the pass | 69, 82 | 61, 73. With one task per survivor 69, 76, because a helper that becomes slow holds a third of an owner |
+
+So the earlier races gain nothing on average. A cost of 5 instead of 3 owners for a race gave 37.0 and 59. What remains is a backup task's load, which spare copies would save.
+They arrive at 27 MB/s per worker, because each batch waits for the slowest, and so need five idle minutes.
 
 ## A new leader
 

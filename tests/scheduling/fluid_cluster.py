@@ -1,6 +1,6 @@
 """Runs the leader's TaskRunner against workers that only consume virtual time.
 
-Their costs are those measured at the target size (journal/backup-passes.md), which the simulator's
+Their costs are those measured at the target size (journal/tail.md), which the simulator's
 tiny jobs lack. A worker's tasks share its cores, and its backup tasks share its link.
 `python -m tests.scheduling.fluid_cluster` prints a table.
 """
