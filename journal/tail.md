@@ -90,6 +90,11 @@ That happened for 4 of 24 seeds of `test_new_leader_does_not_mistake_other_worke
 | `test_first_warm_pass_omits_no_row_of_a_slow_worker_whose_share_then_falls`, by the second pass | A race in the statistics of a few blocks counts as a slow attempt, unless passes are long |
 | `test_lasting_differences_in_speed_are_equalized`, after 2 attempts | Four are needed only if the rows also suggest a pass of at least 1 s |
 
+## Eight workers
+
+[The current figures](../docs/performance.md#slow-and-lost-nodes) still miss the aims for slow workers. In consecutive series of three runs on a loaded machine, a rotating slow worker cost 2.16 times with the earlier forecasts and 1.82 with the first version of these,
+and a lasting one 1.40 and 1.36. The undisturbed jobs took 5.3 and 6.4 s in those series, so neither difference is established. 400 workers were not run, because they need about 18 GB.
+
 ## Not built
 
 - **Measuring a worker's pauses directly**, with a thread that sleeps. It would expose a stopped or throttled process at once, and save about 2 s in the statistics, but no other kind of slow machine.
