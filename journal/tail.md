@@ -100,3 +100,5 @@ and a lasting one 1.40 and 1.36. The undisturbed jobs took 5.3 and 6.4 s in thos
 - **Measuring a worker's pauses directly**, with a thread that sleeps. It would expose a stopped or throttled process at once, and save about 2 s in the statistics, but no other kind of slow machine.
 - **Starting a pass's backup tasks before the pass.** A race that starts at 4 s ends before its workers' own tasks, so an earlier one ends no attempt sooner.
 - **Counting the slow owner's finished rows.** It encodes them for longer than backup tasks need for all.
+
+The three [partial partitions](partial-partitions.md) were run once more at be955045, unchanged: 1.8, 4.0 and 2.5 s without a commit. The second still misses 3 s.
