@@ -36,3 +36,7 @@ Kernels were compiled for AVX2 without `PREFETCHW`, which a native installation 
 5. **40 servers were too few for four models.** The rows take 19 of their 24 GB, and every model keeps the duals of its last versions. Full servers refused writes, and rounds then took 80 to 100 s.
 
 Wrong guesses: that every loss has the round time of logistic loss, and that the rows alone size the servers. The cluster took 138 core-hours, and the rest of the budget went to the raw logs.
+
+## Question for a second run
+
+[The solver's fixes](large-jobs.md) have only been tested in process. Do the lasso and hinge loss now certify with 4e9 rows? The cluster is the same, with 48 servers.
