@@ -160,6 +160,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [row-engine-check.md](row-engine-check.md) | Independent check of the row engine: arithmetic, rounds and portability | Record |
 | [promise_check_rows_and_tasks.md](promise_check_rows_and_tasks.md) | Independent check of the row engine, the shares and the backup tasks | Record |
 | [promise_check_concurrent_jobs.md](promise_check_concurrent_jobs.md) | Independent check of concurrent jobs, the one-pass certificate and backup passes | Record |
+| [promise_check_release.md](promise_check_release.md) | Independent check of early downloads, backups, the audit and the scheduler before the release of 0.4.0 | Record |
 | [certificate-check.md](certificate-check.md) | Independent check of the one-pass certificate, shard format 5, selections and the upgrade from 0.3.0 | Record |
 | [event-time-trial.md](event-time-trial.md) | Independent trial of event time, the upgrade from 0.3.0 and files in parts | Record |
 | [recorded-limits.md](recorded-limits.md) | Which limits of 0.2.0 are bugs | Record |
