@@ -136,3 +136,52 @@ The `smoke` preset had compiled each side's kernels. Slashes separate import, ex
 The cold start is 1.4 times as fast, nearly all through its import. **A refresh's training takes a third more core-seconds than in 0.3.0, with the same rounds**, and with preemption 37% more, in fewer rounds.
 In the cold job, the median worker's statistics took 2.2 to 2.5 s against 1.4 to 1.5, and its pass in round 3 took 1.0 to 1.1 s against 0.8 to 0.9. The refreshes were not profiled.
 The stages `undisturbed` and `audit` did not run.
+
+## The miniature at c248369f
+
+The same method and columns, on a new machine of that size that ran nothing else. Both sides ran the benchmark of c248369f. Every preemption fell within its job, every job certified, and no node logged a traceback.
+0.3.0 has no extra labels or attributes, so only c248369f stored the second label and the market's values. In the first run the virtual cores waited 36 s for the host, and in the others under 5.
+
+| Commit, run | Stage | Seconds | Core-seconds | Sent GB | Rounds | Peak GB, worker/server | Read p99, s | Refused reads | Suspensions | Absences |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5937996, 1 | cold | 43.5/37.3/4.7/85.5 | 1086/735/123/1944 | 20.9/11.5/0.9/33.3 | 6 | 1.08/0.65 | 3.65 | 131 | 0 | 84 |
+| 5937996, 1 | refresh | 2.1/0.4/16.9/3.5/22.9 | 15/1/298/95/410 | 0.2/0.0/5.2/1.0/6.4 | 3 | 1.19/0.65 | 0.94 | 0 | 0 | 0 |
+| 5937996, 1 | preemption | 1.8/0.5/22.6/2.5/27.5 | 9/2/390/68/469 | 0.1/0.1/8.0/1.1/9.5 | 3 | 1.19/0.65 | 0.38 | 0 | 32 | 16 |
+| c248369f, 1 | cold | 19.4/21.4/4.3/45.1 | 374/491/121/985 | 15.4/5.7/2.4/24.1 | 6 | 0.80/0.69 | 4.21 | 9 | 0 | 0 |
+| c248369f, 1 | refresh | 1.4/6.8/3.8/12.1 | 6/142/99/246 | 0.1/1.2/0.9/2.2 | 2 | 0.96/0.69 | 1.23 | 0 | 0 | 0 |
+| c248369f, 1 | preemption | 1.0/9.6/3.9/14.5 | 4/184/104/292 | 0.1/2.4/1.8/4.4 | 2 | 0.99/0.69 | 2.08 | 0 | 0 | 16 |
+| 5937996, 2 | cold | 30.9/31.1/3.0/65.1 | 773/649/72/1493 | 20.5/11.3/0.8/32.7 | 7 | 0.99/0.84 | 4.07 | 27 | 0 | 16 |
+| 5937996, 2 | refresh | 1.8/0.4/14.0/2.5/18.7 | 10/1/278/61/351 | 0.2/0.0/4.8/0.8/5.9 | 3 | 1.11/0.84 | 0.72 | 0 | 0 | 0 |
+| 5937996, 2 | preemption | 2.9/0.4/21.5/2.4/27.3 | 12/1/385/58/457 | 0.2/0.0/8.8/0.7/9.8 | 3 | 1.10/0.84 | 0.84 | 0 | 24 | 16 |
+| c248369f, 2 | cold | 21.9/21.6/5.0/48.5 | 378/480/118/975 | 16.4/5.1/3.0/24.5 | 6 | 0.81/0.67 | 1.68 | 29 | 0 | 19 |
+| c248369f, 2 | refresh | 2.2/7.6/3.8/13.6 | 6/148/96/250 | 0.2/1.4/0.9/2.5 | 2 | 0.95/0.67 | 1.76 | 0 | 0 | 0 |
+| c248369f, 2 | preemption | 1.2/8.6/4.0/13.8 | 6/184/108/297 | 0.1/2.5/1.3/4.5 | 2 | 1.00/0.67 | 2.02 | 34 | 0 | 16 |
+| 5937996, 3 | cold | 27.9/28.5/2.6/59.0 | 683/616/65/1364 | 17.8/11.1/0.7/29.7 | 6 | 0.97/0.78 | 3.22 | 39 | 0 | 1 |
+| 5937996, 3 | refresh | 1.9/0.4/14.7/2.6/19.5 | 10/1/293/62/366 | 0.1/0.1/4.8/0.8/5.9 | 4 | 1.13/0.78 | 0.71 | 0 | 0 | 0 |
+| 5937996, 3 | preemption | 1.9/0.4/22.7/2.6/27.6 | 11/1/378/64/454 | 0.2/0.0/8.1/0.9/9.3 | 3 | 1.15/0.78 | 0.43 | 0 | 31 | 16 |
+| c248369f, 3 | cold | 20.1/19.8/4.2/44.0 | 359/470/116/945 | 15.6/5.1/2.1/23.6 | 6 | 0.81/0.72 | 3.19 | 0 | 0 | 0 |
+| c248369f, 3 | refresh | 3.3/7.7/4.1/15.0 | 8/154/104/267 | 0.2/1.5/1.3/3.2 | 2 | 0.95/0.72 | 1.10 | 0 | 0 | 0 |
+| c248369f, 3 | preemption | 1.0/8.7/4.1/13.8 | 4/185/106/296 | 0.1/2.5/1.7/4.5 | 2 | 1.01/0.72 | 1.56 | 0 | 0 | 16 |
+
+By the medians, the cold start and a refresh are 1.4 times as fast as in 0.3.0, and a preempted refresh twice as fast. The worst run of c248369f beats the best of 0.3.0 in each stage. A refresh takes 26% of the cold start's core-seconds, or 18% without the readers.
+
+**Two things are worse.** The readers take 3.8 s instead of 2.6 after a refresh, and 99 core-seconds instead of 62. The miniature's model has just under 2^23 weights, so it gets neither the kernels, nor changes, nor [a download during the pass](model-delivery.md#downloading-during-the-pass);
+that is the probable cause, and it was not profiled. The 99th percentile of a version read in the refreshes is 1.1 to 2.1 s instead of 0.4 to 0.9, and one preemption refused 34 reads. Its cause was not found.
+
+## Against the first working version
+
+76ed1a2 cannot run the miniature, so both trained from the same hashed files, with the commands of [performance.md](../docs/performance.md#proxies-of-the-target-size): 1.6e7 rows, 1e6 features and 32 workers. The machine ran nothing else,
+but its host was busy, which cost 76ed1a2 more: the last column is the time for which the virtual cores waited. Runs are in their order, and the first pair is the warm-up. Core-seconds are the host's.
+
+| Commit | Whole command, s | Import | Training | Rounds | Gap | Sent GB | Core-seconds | Waited, core-s |
+|---|---|---|---|---|---|---|---|---|
+| 76ed1a2, warm-up | 49.0 | 16.8 | 19.0 | 21 | 9.7e-5 | 2.13 | 347 | 98 |
+| c248369f, warm-up | 17.0 | 6.7 | 9.4 | 5 | 9.98e-5 | 0.62 | 176 | 81 |
+| 76ed1a2 | 38.8 | 17.7 | 17.5 | 20 | 9.0e-5 | 2.22 | 308 | 126 |
+| c248369f | 11.3 | 4.5 | 6.1 | 6 | 5.2e-5 | 0.47 | 136 | 21 |
+| 76ed1a2 | 46.8 | 20.5 | 23.0 | 22 | 9.4e-5 | 2.50 | 364 | 206 |
+| c248369f | 11.7 | 5.3 | 5.5 | 6 | 5.2e-5 | 0.51 | 139 | 45 |
+| 76ed1a2 | 34.3 | 19.2 | 11.5 | 20 | 9.7e-5 | 1.98 | 237 | 74 |
+| c248369f | 9.8 | 5.0 | 4.0 | 6 | 5.2e-5 | 0.27 | 127 | 16 |
+
+The medians differ by a factor of 3.4, and the worst run of c248369f from the best of 76ed1a2 by 2.9. The bounds of all eight runs overlap.
