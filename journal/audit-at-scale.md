@@ -28,7 +28,13 @@ One run of cd72ca32, after a preemption had left twelve workers with 1.4e8 to 1.
 | The second manifest's shards, 35 on each of 12 workers; the target has 8 | 14 | |
 
 The first read took 3 to 6 s on the replaced workers. The two others whose counters I read received about 5 GB in it, so their disk caches lacked rows that their job had open. An audit now uses a job's open block if it has the stored digest,
-which saves that download and a second copy in memory. That was not measured at this size.
+which saves that download and a second copy in memory.
+
+## At the target size
+
+One run with that change, on 64 workers and after a preemption: **the audit matched in 158 s**, which misses the aim of two minutes. It took 21,400 core-seconds on the workers, and one peaked at 33 GB of resident memory including mapped rows.
+The median worker's first read took 9.6 s, and its two scans 25 and 19 s. It had ended both splits after 60 s, **and the last worker after 145 s**; the slowest first read took 75 s. The last shards took another 12 s.
+So the tail is over half of the time. A split has no backup task, and why the last workers were slow was not examined.
 
 | Rejected | Why |
 |---|---|
