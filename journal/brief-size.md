@@ -10,6 +10,12 @@
 
 The smallest cluster that holds the rows has 16 eight-core workers, and 40 servers for three replicas on 24 GB disks.
 
+## For comparison: 100 workers at 85d260c
+
+Before release 0.2.0, the same rows and logistic job ran on 100 eight-core workers, one of them five times slower, with 64 servers and 100 readers. The import took 82 s, the cold job 37 s and 7 rounds,
+a warm job after 16 new partitions 12 s plus 19 s and 3 rounds, the readers 1.9 s, and the audit 35 s. A round took 4.6 s, of which 2.4 s on the median worker. With 30 workers cut off, the job took 88 s.
+Four two-core workers per machine were much slower, because each received the whole model. Neither layout has been run on the current engine.
+
 ## Method
 
 `dualgap generate --schema criteo --format parquet --rows 4000000000 --features 50000000 --partitions 400 --shard I/16` on worker `I`, in four batches, because the files take 30 GB for each worker.
@@ -35,7 +41,7 @@ Kernels were compiled for AVX2 without `PREFETCHW`, which a native installation 
    Large blobs are now sent without a copy (d6967b1c).
 5. **40 servers were too few for four models.** The rows take 19 of their 24 GB, and every model keeps the duals of its last versions. Full servers refused writes, and rounds then took 80 to 100 s.
 
-Wrong guesses: that every loss has the round time of logistic loss, and that the rows alone size the servers. The cluster took 138 core-hours, and the rest of the budget went to the raw logs.
+Wrong guesses: that every loss has the round time of logistic loss, and that the rows alone size the servers. This run took 138 core-hours.
 
 ## Question for a second run
 

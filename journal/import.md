@@ -1,7 +1,7 @@
 # Import
 
 All timings here are from one 32-core machine shared with other work (load average 25 to 65), so
-wall times are upper bounds and vary by up to 1.6x between sessions. The data is 4M generated click
+wall times are upper bounds and vary by up to 1.6x between series. The data is 4M generated click
 rows x 40 nonzeros, 50k features.
 
 ## One commit per command
@@ -37,7 +37,7 @@ raises glibc's mmap and trim thresholds. The two changes were not measured separ
 `multiprocessing` was rejected: its fork server runs the caller's main module again, and a plain fork
 is unsafe beside the client's loop thread. Wall time of `dualgap import` on 8 shared cores, 8 workers:
 
-| Input | Threads (2 runs) | Processes (11 runs in 4 sessions) |
+| Input | Threads (2 runs) | Processes (11 runs in 4 series) |
 |---|---|---|
 | LIBSVM, 40 files | 7.5-9.0 s | 2.3-3.4 s |
 | Parquet, 40 files | 9.7-9.9 s | 3.1-4.4 s |

@@ -101,7 +101,7 @@ That is still 1.6 times an undisturbed job. A worker that misses the first pass 
 | `gain_factor` 1 | 165 | 27 |
 | No cycle; no anchor momentum; no dense momentum | 121; 139; 126 | 26; 27; 27 |
 
-# Second session: faults, hard inputs and L1
+# Faults, hard inputs and L1
 
 Figures are interpolated rounds of the product's code in one process, one run each, unless they are marked "copy" (the float64 pass).
 
@@ -176,7 +176,7 @@ Raw counters with L1 on 64 workers are erratic: nearby constants did not certify
 | 400 workers, `l2*n` = 1: 25 | 23, 26, 37 | On 200 workers by advertiser, from 29: a cycle without 0 gave 28, a larger first `rho` 26, a CMA-ES set and more momentum 32 to 34. The first two would change the main job |
 | 400 workers, `l1*n` = 4 with L2: 22 | 24, 26, 28 | The L1 changes above give 21 to 25 on 100 workers |
 | 400 workers, lasso: 69; elastic net: 45 | 89, 141, over 400; 43, 97, 299 | The descent, smaller peaks and a larger first `rho` took 100 workers by region from over 70 to 58. The first session's code: lasso 206 by hour and over 200 otherwise, elastic net by advertiser 120 |
-| 400 workers, `l1*n` = 4: 26; hinge: 116 | 31, 51, 43; 170, 147, 179 | Measured only at the end. The first session's hinge by hour took over 160 |
+| 400 workers, `l1*n` = 4: 26; hinge: 116 | 31, 51, 43; 170, 147, 179 | Measured only at the end. Earlier, hinge by hour took over 160 |
 | Warm at most half of cold, logistic loss | Missed in 8 of 12 cells, by up to 1.5 rounds except for L1 with halved penalties | `warm_rho` and the first `hessian_share` changed no L2 count |
 | Hinge at a gap of 1e-9 | 1,206, 319 and 339 on three seeds | Finer grids, a longer average and more revisits each gained under 30% |
 

@@ -215,3 +215,50 @@ The current exchange and scheduler have never completed a job on 64 workers, and
 1. Does one pass certify a refresh with four times the rows, and three raced owners in each pass?
 2. How long are the cold start, a refresh and a preemption, with 100 readers?
 3. Does the audit match at that size?
+
+## Run 5: the target size, at a7137dd7
+
+All of the target: 64 workers, 128 servers, and 100 readers on 20 eight-core machines. One run, which took 389 core-hours. The cluster was idle for 15 s before each refresh, so there were almost no spare copies.
+The kernels used `PREFETCHW` too. The log lines of the shards' and blobs' requests were not kept.
+
+| Stage | Seconds | Aim; at least | Limit | Import; train; readers | Passes | Gap | Core-seconds | Sent GB |
+|---|---|---|---|---|---|---|---|---|
+| Cold | **438** | 300; 600 | 170 | 160; 248; 31 | 5, and an evaluation | 8.7e-5 | 85,189 | 3,252 |
+| Refresh 1 | **86** | 30; 60 | 17.3 | 9.3; 58; 18 | 1 | 7.8e-5 | 12,237 | 216 |
+| Refresh 2 | 70 | | | 7.4; 62; 1.1 | 1 | 6.5e-5 | 13,464 | 238 |
+| Refresh 3 | 82 | | | 11; 70; 1.1 | 1 | 5.6e-5 | 13,425 | 217 |
+| Preemption of 16 workers | **111** | 75; 120 | | 8.4; 102; 1.0 | 1 | 8.0e-5 | 18,161 | 481 |
+| Audit | 158 | | | | | It matched | 22,710 | 492 |
+
+**Every stage certified, each refresh in one pass, and the audit matched. The refresh misses both its aim and its minimum, at 4.1 to 5.0 times the limit.** No version read was refused or went backward.
+
+| Step | Start | 50% | 90% | Last | Computing | System | Network | Serial | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Cold: import | 18 | 101 | 105 | 139 | 36% | 22% | 37% | 0% | 2% | Its machine's system time |
+| Cold: statistics | 163 | 24 | 32 | 47 | 54% | 16% | 10% | 6% | 11% | The injected slowdown. Backup tasks closed the attempt at 39 s |
+| Cold: round 4 | 283 | 19 | 24 | 35 | 48% | 10% | 9% | 5% | 24% | The injected slowdown |
+| Cold: readers | 408 | 18 | 23 | 31 | 53% | 17% | 9% | 2% | 20% | Five readers share 8 cores, and each needs 20 core-seconds |
+| Refresh 2: import, on 8 workers | 1.2 | 4.3 | 5.6 | 5.6 | 49% | 17% | 21% | 1% | 11% | A slower machine |
+| Refresh 2: statistics | 9.7 | 2.7 | 4.7 | 14 | 32% | 12% | 12% | 36% | 3% | The injected slowdown. Backup tasks closed the attempt at 12 s |
+| Refresh 2: servers' step | 23 | 1.6 | 2.1 | 3.4 | 55% | 33% | 9% | 1% | 2% | A slower machine |
+| Refresh 2: pass | 26 | 24 | 34 | 40 | 46% | 12% | 11% | 9% | 19% | The injected slowdown. Its backup tasks ended no earlier |
+| Refresh 2: servers' step | 67 | 1.1 | 1.4 | 2.1 | 35% | 27% | 18% | 1% | 19% | A slower machine |
+| Refresh 2: readers | 69 | 0.6 | 0.9 | 1.2 | | | | | | Their polling interval |
+| Preemption: loading the lost rows | 16 | 34 | 35 | 40 | 20% | 17% | 36% | 10% | 13% | The injected slowdown |
+| Preemption: pass | 53 | 35 | 40 | 53 | 59% | 9% | 15% | 11% | 3% | The injected slowdown |
+
+### What stands in the way
+
+| Of a refresh | Seconds | Cause, and what is untried |
+|---|---|---|
+| The tails of the statistics and of the pass | 5 to 9, and 11 to 18 | A backup task loads for about 4 s without spare copies, and delays the pass of the worker that runs it. An hour of idle time would have cached them, if the disks had room |
+| The median worker's steps | 14 to 15 | 850 core-ns per row against a limit of 270, bound by [page walks](page-walks.md). Several [kernels](worker-round.md) gained nothing |
+| Its pull | 6 to 9 | 2 to 4 s in run 4, and 2 to 5 s in the cold job. The readers' 35 GB of prefetches start about 2 s into it, and the worker makes its ranked copies at the same time. Neither was isolated. A later prefetch is untried |
+| Import and planning | 10 to 14 | Only the worker that has a file can parse it |
+| Two steps of the servers | 7 to 11 | Each waits for the slowest of 128 machines, at two to three times the median |
+| The readers of refresh 1 | 18 | Three readers on one machine downloaded more than the others, and then waited with idle cores. The other 97 took about a second. The cause was not found |
+
+Without any tail a refresh would still take about 45 s, so 30 s needs a pass that is twice as fast, and the statistics merged into the import or the pass.
+The refreshes' gaps are also near the target of 1e-4. A miss costs at least one more pass of 40 s.
+
+Wrong guess: that the suspects of run 3 included the cause. It was a rounding error, which [a job in one process](large-jobs.md) reproduced once it had enough rows in one column.
