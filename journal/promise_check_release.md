@@ -60,6 +60,11 @@ The probable cause is that every call that times out is repeated on a new TLS co
 
 **Not checked:** backups in an object store, a power loss of a backup's disk, five members, memory limits, and more than 17 workers.
 
+## Repetition on the final source
+
+At 20fc0cc4 and with a new seed, nothing was violated. Two histories, on etcd with 17 workers and on SQLite with TLS, had 14 fault scenarios, 74,976 checks, 186 recomputed objectives, 45 complete backups and 5 restored clusters.
+Eight large models had true gaps, and all 30 forged versions were detected. This repetition omitted etcd with TLS, the layout of the slow recovery.
+
 ## The changed test
 
 | Change of `test_backup_restore.py` | Judgement |
