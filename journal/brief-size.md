@@ -46,3 +46,16 @@ Wrong guesses: that every loss has the round time of logistic loss, and that the
 ## Question for a second run
 
 [The solver's fixes](large-jobs.md) have only been tested in process. Do the lasso and hinge loss now certify with 4e9 rows? The cluster is the same, with 48 servers.
+
+## Second run, at a7137dd7
+
+**Both certified.** The kernels used `PREFETCHW`, and the machines were new ones. It took 120 core-hours. Neither version was audited, and logistic loss was not repeated.
+
+| Job | Seconds | Rounds | Gaps of the last five rounds | Objective | Sent GB |
+|---|---|---|---|---|---|
+| Lasso | 536 | 12 | 1.2e-2, 8.5e-3, 4.7e-3, 1.3e-3, 1.6e-5 | 0.0137999 | 364 |
+| Hinge | 671 | 19 | 1.2e-3, 1.2e-3, 1.5e-4, 1.1e-4, 2.8e-5 | 0.0593941 | 523 |
+
+- Hinge loss is an easy target with 3% of clicks: the constant classifier's objective is 0.0594 too, so this shows the certificate's cost, and not a useful model.
+- The lasso's first passes took 29 to 35 s, against 25 s in the first run. Whether the machines or the code caused that was not determined.
+- Without any injected fault, most rounds had backup tasks for one or two owners. Several started after 2 s, for a forecast of about 45 s, which was then the length of the round. They add load and traffic, and that is not fixed.
