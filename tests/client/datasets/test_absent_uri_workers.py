@@ -1,5 +1,7 @@
 """Workers that import from one URI have no files of their own, so a preempted one is not needed."""
 
+import os
+
 import pytest
 from msgspec.structs import replace
 
@@ -13,7 +15,11 @@ from tests.ingest.support import NODE_IDS, format_rows, start_worker_disks
 @pytest.fixture
 def uri_workers(tmp_path, bucket, monkeypatch):
     """The workers a and b import from one URI, and c from another."""
-    monkeypatch.setattr("os.environ", bucket.environment)
+    # Child processes inherit the process's environment, not a replaced os.environ.
+    for name in os.environ.keys() - bucket.environment.keys():
+        monkeypatch.delenv(name)
+    for name, value in bucket.environment.items():
+        monkeypatch.setenv(name, value)
     bucket.put_objects({"first/logs/hour-1": format_rows(5), "second/logs/hour-2": format_rows(7)})
     with start_worker_disks(tmp_path) as disks:
         for node_id, prefix in zip(NODE_IDS, ("first", "first", "second"), strict=True):
