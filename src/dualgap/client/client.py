@@ -209,7 +209,7 @@ class Client:
                 snapshot=snapshot,
             )
         with delay_forks():
-            from dualgap.client.datasets.frames import import_frame, save_frame
+            from dualgap.client.datasets.frames import import_frame, read_specification, save_frame
 
         get_snapshot(None, snapshot)
         if overwrite and not name:
@@ -220,7 +220,9 @@ class Client:
             rules=ImportRules(replace, None, overwrite, append, _parse_window(window)),
             dry_run=dry_run,
         )
-        with save_frame(table, name) as path:
+        with save_frame(
+            table, name, lambda: self._run_coroutine(read_specification(self._connection, dataset))
+        ) as path:
             return self._run_coroutine(
                 import_frame(self._connection, dataset, path, name, read_options, options)
             )

@@ -35,6 +35,7 @@ from dualgap.formats.tables.arrow_types import (
 from dualgap.formats.tables.category_bytes import get_scalar_type
 from dualgap.formats.tables.cells import combine_chunks, convert_numbers
 from dualgap.formats.tables.columns import list_used_columns, validate_column_count
+from dualgap.formats.tables.frame_batches import COLUMN_ERRORS_KEY, refuse_invalid_columns
 from dualgap.formats.tables.kinds import ColumnKind
 from dualgap.formats.tables.table_schema import TableSchema
 from dualgap.formats.tables.table_source import TableSource
@@ -93,6 +94,7 @@ class ParquetSource(Source):
         validate_column_count(len(arrow_schema))
         self._names = list(map(normalize_name, arrow_schema.names))
         self._fields = dict(zip(self._names, arrow_schema, strict=True))
+        self._column_errors = (arrow_schema.metadata or {}).get(COLUMN_ERRORS_KEY)
 
     def estimate_row_count(self) -> int:
         """Some writers leave the count of the file 0."""
@@ -119,6 +121,7 @@ class ParquetSource(Source):
         return sum(self._metadata.row_group(index).num_rows for index in indices)
 
     def read_chunks(self) -> Chunks:
+        refuse_invalid_columns(self._column_errors, self._used_names)
         metadata = self._metadata
         names = [self._fields[name].name for name in self._used_names]
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
@@ -233,6 +236,7 @@ class TableParquetSource(TableSource, ParquetSource):
         self._classify_numbers = functools.cache(self._scan_numbers)
         names = [name for name, _, _ in columns]
         self.resolve_columns(TableSchema(names, list(map(self._infer_kind, names)), True))
+        refuse_invalid_columns(self._column_errors, self.used_names)
         parents = (self._parents[name] for name in self.used_names if name in self._parents)
         # One stored column gives the row count if all others come from the path.
         self._used_names = list(dict.fromkeys(parents)) or self._names[:1]

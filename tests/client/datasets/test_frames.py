@@ -63,7 +63,9 @@ def fail_after_one_batch():
     ("table", "message"),
     [
         ([1, 2], "table has the type list"),
-        (pd.DataFrame({"label": [0, 1], "a": [1, "x"]}), "hour-1 is invalid"),
+        (pd.DataFrame({"label": [0, 1], "a": [0.5, "x"]}), "^hour-1: column 'a' has cells of"),
+        (pd.DataFrame({"label": [0, 1], "a": "x"}).to_dict(), r"to_dict\('list'\)"),
+        ({"label": [0, 1], "a": ["x"]}, r"hour-1 is invalid: .* lengths \[1, 2\]"),
         (pd.DataFrame({"label": [0, None], "a": "x"}), "^hour-1, row 2: "),
         (pd.DataFrame({"click": [0, 1], "a": "x"}), "^hour-1: no column 'label'"),
         (create_rows(0).slice(0, 0), "^hour-1: neither this file nor another has rows"),
@@ -116,3 +118,10 @@ def test_refusal_of_an_unknown_column_names_its_option(shared_client, unique_nam
     options = ReadOptions(extra_label_columns=("conversion",), numeric_columns=("price",))
     with pytest.raises(InvalidInputError, match="no column 'price' for --numeric-columns"):
         shared_client.import_table(unique_name, table, options)
+
+
+def test_mappings_are_maps_where_the_dataset_has_maps(shared_client, unique_name):
+    table = {"label": [0, 1], "topics": [{"news": "a"}, {"games": "b"}]}
+    cells = pa.array(table["topics"], pa.map_(pa.string(), pa.string()))
+    assert shared_client.import_table(unique_name, table | {"topics": cells}).added
+    assert not shared_client.import_table(unique_name, table).added

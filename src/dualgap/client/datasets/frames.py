@@ -2,7 +2,7 @@
 
 import dataclasses
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -11,12 +11,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from dualgap.client.datasets.imports import ImportOptions, import_sources
+from dualgap.client.datasets.imports import ImportOptions, find_dataset, import_sources
 from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.client.datasets.sources import Listing
 from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError
 from dualgap.formats.tables.cells import CONVERSION_ERRORS
+from dualgap.formats.tables.frame_batches import read_frame
 from dualgap.protocol.import_decision import ImportResult
 from dualgap.protocol.records import FilePath, Partition
 from dualgap.schema.specification import FeatureSpecification, ReadOptions
@@ -26,10 +27,12 @@ DEFAULT_NAME = "table"
 
 
 @contextmanager
-def save_frame(table: Any, name: str | None) -> Iterator[Path]:
+def save_frame(
+    table: Any, name: str | None, get_specification: Callable[[], FeatureSpecification]
+) -> Iterator[Path]:
     """Yield a temporary file with the rows of table. Errors have name instead of its path."""
     name = name or DEFAULT_NAME
-    if not (isinstance(table, dict) or hasattr(table, "__arrow_c_stream__")):
+    if not (isinstance(table, Mapping) or hasattr(table, "__arrow_c_stream__")):
         raise InvalidInputError(
             f"table has the type {type(table).__name__}; expected a DataFrame, a dict of columns, "
             "an Arrow table or stream, or a Delta Lake or Iceberg table or its path"
@@ -37,7 +40,7 @@ def save_frame(table: Any, name: str | None) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix="dualgap-") as directory:
         path = Path(directory, "table.parquet")
         try:
-            _write_stream(_convert_to_arrow(table), path)
+            _write_stream(read_frame(table, get_specification), path)
         except CONVERSION_ERRORS as error:
             raise InvalidInputError(f"{name} is invalid: {error}") from error
         try:
@@ -46,17 +49,8 @@ def save_frame(table: Any, name: str | None) -> Iterator[Path]:
             raise type(error)(str(error).replace(str(path), name)) from None
 
 
-def _convert_to_arrow(table: Any) -> Any:
-    if hasattr(table, "iloc"):  # Its stream would omit a named index of consecutive integers.
-        return pa.Table.from_pandas(table, preserve_index=any(table.index.names))
-    if type(table).__module__.startswith("polars"):  # Parquet refuses its stream's categories.
-        return table.to_arrow()
-    return pa.table(table) if isinstance(table, dict) else table
-
-
-def _write_stream(table: Any, path: Path) -> None:
+def _write_stream(reader: Any, path: Path) -> None:
     """Hold at most one row group and one batch."""
-    reader = pa.RecordBatchReader.from_stream(table)
     with pq.ParquetWriter(
         path, reader.schema, compression="none", use_dictionary=False, write_statistics=False
     ) as writer:
@@ -68,6 +62,11 @@ def _write_stream(table: Any, path: Path) -> None:
                 batches, row_count = [], 0
         if row_count:
             writer.write_table(pa.Table.from_batches(batches))
+
+
+async def read_specification(connection: Connection, dataset: str) -> FeatureSpecification:
+    record = await find_dataset(connection, dataset)
+    return record.specification if record else FeatureSpecification()
 
 
 async def import_frame(

@@ -33,7 +33,9 @@ from dualgap.schema.column_types import (
 )
 from dualgap.schema.limits import MAX_CROSS_FEATURE_COUNT, MAX_MAGNITUDE
 
-PANDAS_NULL_TYPE_NAMES = ("NAType", "NaTType")
+# Those of pandas, and the masked element of a NumPy array.
+NULL_TYPE_NAMES = ("NAType", "NaTType", "MaskedConstant")
+TEXT_CELL_TYPES = (str, bytes, bytearray, memoryview)
 NUMPY_TIME_TYPES = frozenset([np.datetime64, np.timedelta64])
 INTEGER_TYPES = ("string", "integer", "boolean")  # They hash a whole number as its digits.
 
@@ -89,19 +91,19 @@ def list_features(
         if isinstance(cell, pa.Scalar):
             cell = cell.as_py()
         if container and not path and isinstance(cell, str | bytes):
-            cell = _parse_json(cell, name, column_type)
-        if _is_missing(cell):
+            cell = parse_json_cell(cell, name, column_type)
+        if is_missing_cell(cell):
             return
         is_struct = path and isinstance(cell, Mapping)
         fields = _find_fields(_index_keys(cell), path) if is_struct else None
         if fields is not None and (fields or container != "map"):
             for field, remaining_path in fields[:1]:
                 yield from visit_cell(cell[field], key, depth, remaining_path)
-        elif container == "map" and (entries := _list_entries(cell)) is not None:
+        elif container == "map" and (entries := list_map_entries(cell)) is not None:
             for map_key, value in entries:
                 entry_key = hash_bytes(encode_cell(map_key, name, "string"), key)
                 yield from visit_cell(value, entry_key, depth + 1, path)
-        elif container == "list" and _is_list(cell, is_ordered=scalar_type == "number"):
+        elif container == "list" and is_list_cell(cell, is_ordered=scalar_type == "number"):
             is_tensor = isinstance(cell, np.ndarray) and depth + 1 == len(containers)
             for position, element in enumerate(cell.ravel() if is_tensor else cell):
                 is_positional = scalar_type == "number"
@@ -177,7 +179,7 @@ def encode_cell(cell: Any, name: str, scalar_type: str) -> bytes:
         cell = cell.value
     if isinstance(cell, UUID):
         cell = str(cell)
-    if isinstance(cell, str | bytes | bytearray | memoryview):
+    if isinstance(cell, TEXT_CELL_TYPES):
         try:
             return encode_text(cell if isinstance(cell, str) else str(cell, "utf-8"), scalar_type)
         except InvalidInputError as error:
@@ -188,7 +190,7 @@ def encode_cell(cell: Any, name: str, scalar_type: str) -> bytes:
             if isinstance(cell, str):
                 raise InvalidInputError(f"column {name!r} has {cell!a}, not UTF-8") from None
             return bytes(cell)
-    if _is_missing(cell):
+    if is_missing_cell(cell):
         return b""
     integer = _convert_to_integer(cell, scalar_type)
     return refuse_cell(cell, name, scalar_type) if integer is None else str(integer).encode()
@@ -240,27 +242,31 @@ def _count_nanoseconds(cell: Any) -> int | None:
     return count_nanoseconds(datetime.combine(cell, time())) if isinstance(cell, date) else None
 
 
-def _is_missing(cell: Any) -> bool:
+def is_missing_cell(cell: Any) -> bool:
     if isinstance(cell, float | np.floating | np.datetime64 | np.timedelta64 | Decimal):
         return bool(cell != cell)
-    return cell is None or type(cell).__name__ in PANDAS_NULL_TYPE_NAMES
+    return cell is None or type(cell).__name__ in NULL_TYPE_NAMES
 
 
-def _is_list(cell: Any, is_ordered: bool) -> bool:
+def is_list_cell(cell: Any, is_ordered: bool) -> bool:
     if isinstance(cell, set | frozenset):
         return not is_ordered
+    if isinstance(cell, TEXT_CELL_TYPES):
+        return False
     return isinstance(cell, Sequence) or (hasattr(cell, "__array__") and np.ndim(cell) > 0)
 
 
-def _list_entries(cell: Any) -> Any:
+def list_map_entries(cell: Any) -> Any:
     """Accept a mapping, or a sequence of pairs as pyarrow and pandas represent a map."""
     if isinstance(cell, Mapping):
         return cell.items()
-    is_pairs = _is_list(cell, True) and all(type(item) is tuple and len(item) == 2 for item in cell)
+    is_pairs = is_list_cell(cell, True) and all(
+        type(item) is tuple and len(item) == 2 for item in cell
+    )
     return cell if is_pairs else None
 
 
-def _parse_json(text: str | bytes, name: str, column_type: str) -> Any:
+def parse_json_cell(text: str | bytes, name: str, column_type: str) -> Any:
     if not text or text in (NULL_TEXT, NULL_TEXT.encode()):
         return None
     try:
