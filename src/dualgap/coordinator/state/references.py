@@ -159,8 +159,12 @@ class ReferenceGraph:
         """Like find_referenced_blobs, without those that base references at no greater distance.
 
         That limit spares a round the reading of block lists. contents has records not yet stored.
+        A job's own datasets have the distance of a plan, from which they inherit selected rows.
         """
-        base_levels, level = [[list_references(base)]], [list_references(root)]
+        references, stored_digests = list_references(root), set(root.datasets.values())
+        digests = {digest: None for job in root.jobs for digest in job.datasets.values()}
+        job_datasets = {key: references.pop(key) for key in digests if key not in stored_digests}
+        base_levels, level = [[list_references(base)]], [references]
         new_blobs: References = {}
         distance, is_complete = 0, True
         while level:
@@ -174,7 +178,7 @@ class ReferenceGraph:
             new_blobs.update(added)
             keys = await run_in_slices(_list_record_keys([added]))
             children = await self.read_references(keys, contents)
-            level = list(filter(None, children.values()))
+            level = list(filter(None, [*children.values(), None if distance else job_datasets]))
             distance, is_complete = distance + 1, is_complete and None not in children.values()
         return [digest for digest in new_blobs if digest not in contents], is_complete
 
