@@ -58,7 +58,9 @@ def validate_options(options: JobOptions) -> None:
     if options.validation_dataset is None:
         if options.l1_path or options.l2_path:
             raise InvalidInputError("a list of penalties needs a validation dataset")
-    elif options.validation_dataset in options.datasets:
+        return
+    validate_name("validation dataset", options.validation_dataset)
+    if options.validation_dataset in options.datasets:
         raise InvalidInputError(
             f"dataset {options.validation_dataset!r} cannot both train and validate"
         )

@@ -97,6 +97,7 @@ def test_an_invalid_path_has_a_json_error(url, method, path, expected_status):
         (VALID_FIELDS | {"id": "a", "job_id": "b"}, 400, "not both"),
         (VALID_FIELDS | {"id": "a/b"}, 400, "job id"),
         (VALID_FIELDS | {"model": "<b>"}, 400, "model"),
+        (VALID_FIELDS | {"validation_dataset": ""}, 400, "validation dataset ''"),
         (VALID_FIELDS | {"lambda": 1}, 400, "lambda"),
         (VALID_FIELDS | {"loss": "huber"}, 400, "loss"),
         (VALID_FIELDS | {"gap": 0}, 400, "gap"),
