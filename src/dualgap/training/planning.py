@@ -110,9 +110,8 @@ def _create_weighted_plan(
     summary, class_labels = _summarize_partitions(
         partitions, weightings, interval_summaries, options.loss
     )
-    label_weights = dict(summary.label_weights)
-    if tuple(label_weights) == class_labels and not all(label_weights.values()):
-        raise InvalidInputError("the rows that have not expired have only one class")
+    if class_labels:
+        _require_two_classes(rows, weightings, class_labels)
     summary = replace(summary, offset_bins=offset_bins or summary.offset_bins)
     feature_count = options.features or max(1, *(part.feature_count for part in partitions))
     if feature_count < summary.feature_count:
@@ -301,6 +300,28 @@ def _list_retired_partitions(
     return retired if 2 * row_count < previous.problem.row_count else None
 
 
+def _list_weighted_summaries(
+    partition: Partition, weighting: Weighting, interval_summaries: IntervalSummaries
+) -> tuple[Sequence[RowSummary], list[float]]:
+    """Return the summaries of the partition's rows that share a factor, and those factors."""
+    if weighting.decay:
+        return interval_summaries[partition.block_list], weighting.list_factors(partition)
+    return [partition.summary], [weighting.scale]
+
+
+def _require_two_classes(
+    rows: _JobRows, weightings: Sequence[Weighting], class_labels: ClassLabels
+) -> None:
+    labels = set[float]()
+    for partition, weighting in zip(rows.partitions, weightings, strict=True):
+        parts, factors = _list_weighted_summaries(partition, weighting, rows.interval_summaries)
+        for part, factor in zip(parts, factors, strict=True):
+            if factor and part.row_count:
+                labels |= {part.min_label, part.max_label}
+    if len(labels) == 1 and labels.issubset(class_labels):
+        raise InvalidInputError("the rows that have not expired have only one class")
+
+
 def _summarize_partitions(
     partitions: Sequence[Partition],
     weightings: Sequence[Weighting],
@@ -315,10 +336,7 @@ def _summarize_partitions(
     class_labels = class_labels or find_partition_classes(partitions, loss)
     summaries = []
     for partition, weighting in zip(partitions, weightings, strict=True):
-        parts, factors = [partition.summary], [weighting.scale]
-        if weighting.decay:
-            parts = list(interval_summaries[partition.block_list])
-            factors = weighting.list_factors(partition)
+        parts, factors = _list_weighted_summaries(partition, weighting, interval_summaries)
         if (rate := partition.negative_sampling_rate) != 1:
             require_sampling_support(loss)
             assert class_labels
@@ -341,6 +359,12 @@ def _validate_warm_start(
 ) -> None:
     owner = f"the certified version of model {options.model!r}"
     merge_specifications([(owner, previous.specification), ("warm start", specification)])
+    targets, previous_targets = specification.target_columns, previous.specification.target_columns
+    if targets and previous_targets and targets.label_column != previous_targets.label_column:
+        raise ConflictError(
+            f"warm start with label_column={targets.label_column!r}, but {owner} has "
+            f"label_column={previous_targets.label_column!r}; to change it, omit --warm-start"
+        )
     if options.loss != previous.objective.loss:
         raise ConflictError(
             f"warm start with loss={options.loss}, but {owner} has loss={previous.objective.loss}"

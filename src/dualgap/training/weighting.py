@@ -23,8 +23,7 @@ def compute_weightings(
     ages: dict[str, int] = {}
     min_intervals: dict[object, int] = {}
     for name, dataset in datasets.items():
-        has_times = any(partition.interval_row_counts for partition in dataset.partitions)
-        if isinstance(options.half_life, str) and not has_times:
+        if isinstance(options.half_life, str) and not dataset.specification.event_time:
             raise InvalidInputError(
                 f"half_life={options.half_life!r} needs event times, but dataset {name!r} was "
                 "imported without --time-column; a half-life without a unit counts partitions"

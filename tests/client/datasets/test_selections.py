@@ -134,6 +134,24 @@ def test_validation_dataset_has_the_same_selection(scenario):
     assert losses[0] == pytest.approx(losses[1], abs=1e-3)
 
 
+def test_decay_accepts_a_dataset_without_a_selected_row(scenario):
+    client, name, table = scenario.client, scenario.name, create_logs(0, (0, 1))
+    scenario.import_tables([table])
+    scenario.import_tables([create_logs(1).assign(market="us")], dataset="-us")
+    client.train_model(name, [name, f"{name}-us"], where="market=de", half_life="1h")
+    assert client.download_model(name).metadata.row_count == (table.market == "de").sum()
+
+
+@pytest.mark.parametrize("rate", [0.0, 1.0])
+def test_unexpired_click_rates_need_two_classes(scenario, rate):
+    table = create_logs(0, (0, 1))
+    is_unexpired = (table.time == table.time.max()) & (table.market == "de")
+    table["click"] = np.where(is_unexpired, rate, table.slot / 4)
+    scenario.import_tables([table], replace(SHARED, weight_column="weight"), window="1h")
+    with pytest.raises(InvalidInputError, match="have not expired have only one class"):
+        scenario.train_model(where="market=de")
+
+
 def test_import_on_workers_from_hive_directories(scenario, shared_import_directory):
     table = create_logs(0).dropna(subset="market")
     table.to_parquet(shared_import_directory / scenario.name, partition_cols="market", index=False)
@@ -179,6 +197,8 @@ def test_sparse_parquet_files_have_extra_columns(scenario):
     paths = scenario.write_files([table.assign(view=table["view"].where(table["market"] == "de"))])
     metrics = evaluate_files(paths, scenario.client.download_model(scenario.name))
     assert metrics["objective"] == pytest.approx(version.primal, abs=1e-9)
+    with pytest.raises(ConflictError, match=r"label_column='click', but .* label_column='view'"):
+        scenario.train_model(warm_start=True)
 
 
 def test_added_columns_are_missing_until_an_overwrite(scenario, caplog):
