@@ -10,10 +10,10 @@ set -euo pipefail
 
 run_id=$1 window=$2 holdout=$3 backup_file=$4
 run_state=(python3 "$(dirname "$0")/run_state.py")
-columns=(
-  --label-column clicked --time-column time --features 65536
+columns=(--label-column clicked --time-column time --features 65536 --offset-column position_bias)
+features=(
   --feature-columns price,site,advertiser,country,device --numeric-columns price
-  --offset-column position_bias --cross site,device --cross advertiser,country
+  --cross site,device --cross advertiser,country
 )
 
 # This precedes every request, because a run can fail before the cluster has a record of it.
@@ -30,8 +30,12 @@ if [[ -n $later_job ]]; then
   exit 0
 fi
 
-dualgap import "$window" --dataset bids --replace --max-invalid-rows 10 "${columns[@]}"
-dualgap import "$holdout" --dataset bids-holdout --replace "${columns[@]}"
+dualgap import "$window" --dataset bids --replace --max-invalid-rows 10 \
+  "${columns[@]}" "${features[@]}"
+# A new column appears in the holdout first, which may have only the features of the model.
+trained_features=$("${run_state[@]}" features bids)
+mapfile -t features <<<"$trained_features"
+dualgap import "$holdout" --dataset bids-holdout --replace "${columns[@]}" "${features[@]}"
 
 job_id=$("${run_state[@]}" job-id "bids-$run_id" bids bids-holdout)
 

@@ -5,6 +5,7 @@ Usage: DUALGAP_CLUSTER=URL run_state.py QUERY ARGUMENT...
 job-id RUN DATASET...    RUN, or RUN+2 and so on once the rows have changed or the job has failed
 release JOB_ID MODEL     The retained version of MODEL that the job has trained, if any
 later-job RUN MODEL LOG  A job of a later run that has been released as MODEL, if any
+features DATASET         The import options for the features that have had values, one per line
 
 Each attempt appends its RUN to the file LOG. A run is later if its first line is.
 later-job records in LOG that RUN has no job yet. Without that record, RUN may be older than LOG,
@@ -93,10 +94,22 @@ def list_releases(client: Client, model: str) -> dict[str, int]:
     return {item.job: item.version for item in client.list_versions() if item.model == model}
 
 
+def format_feature_options(client: Client, dataset: str) -> str:
+    specification = client.get_dataset(dataset).specification
+    assert specification.hashing
+    features = sorted(specification.list_typed_features())
+    columns = [names[0] for names in features if len(names) == 1]
+    numeric = [name for name in columns if name in specification.hashing.numeric_columns]
+    options = [("feature-columns", columns), ("numeric-columns", numeric)]
+    options += [("cross", list(names)) for names in features if len(names) > 1]
+    return "\n".join(f"--{option}={','.join(names)}" for option, names in options if names)
+
+
 QUERIES: dict[str, Callable[..., str]] = {
     "job-id": choose_job_id,
     "release": find_release,
     "later-job": find_later_job,
+    "features": format_feature_options,
 }
 tls_directory = os.environ.get("DUALGAP_TLS_DIRECTORY") or None
 with Client(os.environ["DUALGAP_CLUSTER"], tls_directory=tls_directory) as cluster_client:

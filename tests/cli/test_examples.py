@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -93,6 +94,24 @@ def test_pipeline_releases_its_best_candidate_once(
     (tmp_path / "bids-runs.txt").unlink()
     run_program(EXAMPLES / "pipeline.sh", "first", window, holdout, backup)
     assert shared_client.list_versions("bids") == expected and expected[-1].job == "bids-second"
+
+
+def test_pipeline_continues_when_the_holdout_is_the_first_to_have_a_column(
+    run_program, shared_client, tmp_path, unique_name
+):
+    script = shutil.copytree(EXAMPLES, tmp_path / "examples") / "pipeline.sh"
+    script.write_text(script.read_text().replace("bids", unique_name))
+    run_program(sys.executable, EXAMPLES / "write_logs.py", tmp_path, "3")
+    paths, backup = sorted(tmp_path.glob("hour-*.tsv")), tmp_path / "model.npz"
+    tables = [pandas.read_csv(path, sep="\t") for path in paths]
+    tables[0].drop(columns="country").to_csv(paths[0], sep="\t", index=False)
+    for hour in (0, 1):
+        run_program(script, f"run-{hour}", paths[hour], paths[hour + 1], backup)
+        model, holdout = load_model(backup), tables[hour + 1]
+        candidates = shared_client.get_job(model.metadata.job).job.candidates
+        expected = log_loss(holdout.clicked, predict_table(holdout, model))
+        assert min(candidate.holdout_loss for candidate in candidates) == pytest.approx(expected)
+    assert "country" in model.metadata.specification.get_column_types()
 
 
 def test_sliding_window_from_raw_logs_to_rollback(

@@ -47,22 +47,21 @@ def validate_dataset(
         raise InvalidInputError(f"dataset {name!r} has no rows")
     if any(part.negative_sampling_rate != 1 for part in dataset.partitions):
         require_sampling_support(loss)
-
-
-def compare_features(name: str, dataset: Dataset, model: FeatureSpecification) -> list[str]:
-    """Return the model's columns and crosses that some partitions were read without.
-
-    Refuse stored features that the model lacks, because only the scoring of files can omit them.
-    """
+    # Only the scoring of files can omit the features that a model lacks.
     stored = set(map(dataset.get_specification, dataset.partitions))
     features = {names for item in stored for names in item.list_typed_features()}
-    if unknown := sorted(features - model.list_typed_features()):
+    if unknown := sorted(features - specification.list_typed_features()):
         raise ConflictError(
             f"dataset {name!r} has features of {'; '.join(map(','.join, unknown))}, which had no "
             "values in training, and in stored rows would get the weights of other features; "
-            "evaluate the files, or import them into a new dataset whose --feature-columns and "
-            "--cross omit these"
+            "import its files into a new dataset whose --feature-columns and --cross omit these, "
+            "or evaluate the files"
         )
+
+
+def list_absent_features(dataset: Dataset, model: FeatureSpecification) -> list[str]:
+    """Return the model's columns and crosses that some partitions were read without."""
+    stored = set(map(dataset.get_specification, dataset.partitions))
     return sorted(map(",".join, set().union(*map(model.list_features_absent_from, stored))))
 
 

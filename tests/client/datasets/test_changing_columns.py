@@ -258,7 +258,7 @@ def test_feature_that_a_holdout_was_imported_without_is_missing_and_reported(
 
 
 @EXTENSIONS
-def test_penalty_is_selected_on_a_holdout_that_is_the_first_to_have_a_feature(
+def test_holdout_that_is_the_first_to_have_a_feature_is_imported_without_it(
     shared_client, unique_name, write_table, extended
 ):
     client, name, holdout = shared_client, unique_name, create_hour(1)
@@ -266,12 +266,13 @@ def test_penalty_is_selected_on_a_holdout_that_is_the_first_to_have_a_feature(
     client.import_files(name, write_table("0", create_hour(0)), first)
     client.import_files(f"{name}-holdout", write_table("earlier", create_hour(2)), first)
     client.import_files(f"{name}-holdout", write_table("1", holdout), extended, replace=True)
-    version = client.train_model(
-        name, name, l2=["1/n", "9/n"], validation_dataset=f"{name}-holdout"
-    )
+    with pytest.raises(ConflictError, match=r"features of city.*had no values in training"):
+        client.train_model(name, name, l2=["1/n", "9/n"], validation_dataset=f"{name}-holdout")
+    client.import_files(f"{name}-new", write_table("1", holdout), first)
+    version = client.train_model(name, name, l2=["1/n", "9/n"], validation_dataset=f"{name}-new")
     loss = min(item.holdout_loss for item in client.get_job(version.job).job.candidates)
     predictions = predict_table(holdout, client.download_model(name))
-    assert loss == pytest.approx(compute_log_loss(holdout, predictions), rel=1e-3)
+    assert loss == pytest.approx(compute_log_loss(holdout, predictions))
 
 
 @pytest.mark.parametrize("feature_columns", [(), ("user", "device")])

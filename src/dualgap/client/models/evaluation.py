@@ -8,7 +8,7 @@ from dualgap.client.session.connection import Connection
 from dualgap.errors import CollectedError, MissingBlobError, RetryTimeoutError
 from dualgap.model.group_metrics import report_groups
 from dualgap.model.metrics import report_metrics, validate_calibration_bins
-from dualgap.operations.dataset_evaluation import compare_features, evaluate_dataset
+from dualgap.operations.dataset_evaluation import evaluate_dataset, list_absent_features
 from dualgap.protocol.api import GetDataset, GetVersion, ListCachedBlocks
 from dualgap.protocol.records import Dataset, Version
 from dualgap.runtime.concurrency import get_loop_time
@@ -69,7 +69,7 @@ async def evaluate_version(
             deadline = min(deadline, get_loop_time() + connection.retry_timeout)
     validate_calibration_bins(result.metadata.objective.loss, calibration_bins)
     metrics = report_metrics(result.metadata, result.sums, calibration_bins)
-    if absent := compare_features(name, dataset, result.metadata.specification):
+    if absent := list_absent_features(dataset, result.metadata.specification):
         logger.warning(
             "partitions that were imported without a feature count it as missing dataset=%s "
             "features=%s",
