@@ -13,7 +13,7 @@ from dualgap.storage.digests import Buffer, Digest, compute_digest
 
 Record = TypeVar("Record")
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 
 
 def encode_record(record: msgspec.Struct) -> bytes:
