@@ -54,6 +54,23 @@ def test_training_does_not_attach_after_its_file_was_read_differently(
         submit_job("third")
 
 
+@pytest.mark.parametrize(
+    "options", ["--time-resolution 1d", "--time-column received", "--string-columns slot"]
+)
+def test_job_id_is_refused_for_the_same_file_with_other_read_options(
+    shared_cluster, tmp_path, unique_name, options, capsys
+):
+    path = tmp_path / "log.csv"
+    lines = [f"{index % 2},{index % 3},2026-01-01,2026-01-02\n" for index in range(20)]
+    path.write_text("label,slot,time,received\n" + "".join(lines))
+    command = (
+        f"train {path} --model {unique_name} --job-id {unique_name} --warm-start "
+        f"--feature-columns slot --time-column time --cluster {shared_cluster.url}"
+    ).split()
+    assert [main(command), main(command), main([*command, *options.split()])] == [0, 0, 2]
+    assert "exists with datasets" in capsys.readouterr().err
+
+
 @pytest.mark.parametrize("deleted_suffix", ["", "-holdout"])
 def test_training_does_not_attach_after_its_dataset_was_deleted(
     shared_client, submit_job, unique_name, deleted_suffix

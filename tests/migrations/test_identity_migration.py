@@ -51,3 +51,31 @@ def test_job_is_not_accepted_before_its_rows_are_hashed():
     request = SubmitJob(options=create_job_options("model", "logs"))
     with pytest.raises(UnavailableError, match="still reading"):
         asyncio.run(Leader.handle_request(leader, request))
+
+
+@use_virtual_time
+async def test_partitions_without_overlap_keys_delay_only_one_request():
+    async def get_ranges(ranges, timeout):
+        await asyncio.sleep(10 * MAX_WAIT_SECONDS)
+        return await store.get_ranges(ranges, timeout)
+
+    async def put_record(record, *_):
+        term.reader.read_dataset.return_value = record
+
+    store, term = MemoryPartitions(), mock.MagicMock(writer=mock.MagicMock())
+    written = store.write_partition("log", range(300))
+    expected = replace(written, row_identity=replace(written.row_identity, column_digest=7))
+    old = replace(expected, row_identity=replace(expected.row_identity, overlap_keys=None))
+    term.reader.read_dataset = mock.AsyncMock(return_value=Dataset(SPECIFICATION, (old,)))
+    term.blobs = mock.Mock(
+        get_record=store.get_record, get_ranges=get_ranges, put_record=put_record
+    )
+    term.writer.commit_change, term.context.thread_count = mock.AsyncMock(), 2
+    migration = IdentityMigration(term, lambda operation: operation())
+
+    start_time = asyncio.get_running_loop().time()
+    assert all([await migration.hash_partitions(["logs"]) for _ in range(3)])
+    assert asyncio.get_running_loop().time() - start_time < 2 * MAX_WAIT_SECONDS
+    while not term.writer.commit_change.await_count:
+        await asyncio.sleep(1)
+    assert term.reader.read_dataset.return_value.partitions == (expected,)

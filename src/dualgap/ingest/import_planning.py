@@ -96,6 +96,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
     read_key is that of FilePath. is_recalled means that only it and content_digest are known, from
     a stored partition, and that the file must be described before it can be parsed.
     stored_columns are those of a table that its data file has, or has a partition value for.
+    byte_digest is that of Partition, and is completed like content_digest.
     """
 
     name: str
@@ -111,10 +112,15 @@ class SourceDescription(msgspec.Struct, frozen=True):
     read_key: int = 0
     is_recalled: bool = False
     stored_columns: frozenset[str] = frozenset()
+    byte_digest: Digest = ""
 
     def add_chunk_digests(self, digests: bytes) -> "SourceDescription":
-        digest = compute_digest(self.content_digest.encode() + digests)
-        return msgspec.structs.replace(self, content_digest=digest, unhashed_chunk_count=0)
+        return msgspec.structs.replace(
+            self,
+            content_digest=compute_digest(self.content_digest.encode() + digests),
+            byte_digest=self.byte_digest and compute_digest(digests),
+            unhashed_chunk_count=0,
+        )
 
     @property
     def part_count(self) -> int:

@@ -130,6 +130,7 @@ class PartitionWriter:
             dictionary=block_list.dictionary,
             interval_row_counts=tuple((key, item.row_count) for key, item in intervals.items()),
             extra_columns=specification.extra_columns,
+            byte_digest=plan.source.byte_digest or msgspec.UNSET,
         )
 
     async def _merge_intervals(self) -> dict[int, RowSummary]:

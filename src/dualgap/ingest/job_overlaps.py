@@ -2,13 +2,18 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from itertools import combinations
+from itertools import combinations, groupby
+from operator import itemgetter
+
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from dualgap.ingest.copies import find_copies
 from dualgap.protocol.api import TEMPORARY_DATASET_PREFIX
 from dualgap.protocol.duplicates import Overlap, find_overlap, remove_duplicates
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.runtime.concurrency import run_blocking
+from dualgap.schema.read_digest import compute_read_digest
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
 
@@ -29,7 +34,8 @@ async def describe_overlap(blobs: BlobClient, datasets: Mapping[str, Dataset]) -
     if overlap := _find_partial_copy(partitions):
         return _format_refusal(overlap, datasets)
     distinct = await run_blocking(remove_duplicates, partitions)
-    if overlap := await run_blocking(find_overlap, (), distinct):
+    compared = await run_blocking(_add_read_digests, distinct, datasets)
+    if overlap := await run_blocking(find_overlap, (), compared):
         return _format_refusal(overlap, datasets)
     is_optional = any(dataset.specification.has_optional_columns for dataset in datasets.values())
     if is_optional and (message := await run_blocking(_describe_other_columns, distinct, datasets)):
@@ -39,6 +45,27 @@ async def describe_overlap(blobs: BlobClient, datasets: Mapping[str, Dataset]) -
         reason = "its rows are the first ones of {}, and would count twice"
         return _format_refusal(Overlap(distinct[shorter], distinct[longer], reason), datasets)
     return ""
+
+
+def _add_read_digests(
+    partitions: Sequence[Partition], datasets: Mapping[str, Dataset]
+) -> list[Partition]:
+    """Add each dataset's read options to column_digest, which suffices within one dataset.
+
+    The datasets of a job cannot differ in a column's type, only in whether it is known.
+    """
+    digests: dict[str, int] = {}
+    for dataset in reversed(list(datasets.values())):
+        digest = compute_read_digest(replace(dataset.specification, column_types=UNSET))
+        digests |= {part.block_list: digest for part in dataset.partitions}
+
+    def add_digest(part: Partition) -> Partition:
+        if not (identity := part.row_identity):
+            return part
+        column_digest = identity.column_digest ^ digests[part.block_list]
+        return replace(part, row_identity=replace(identity, column_digest=column_digest))
+
+    return list(map(add_digest, partitions) if len({*digests.values()}) > 1 else partitions)
 
 
 def _find_partial_copy(partitions: Sequence[Partition]) -> Overlap | None:
@@ -105,15 +132,26 @@ def _is_temporary(name: str) -> bool:
 
 
 def _format_refusal(overlap: Overlap, datasets: Mapping[str, Dataset]) -> str:
+    locations = {
+        (part.identity, part.name, part.block_list): (name, index)
+        for name, dataset in reversed(list(datasets.items()))
+        for index, part in enumerate(dataset.partitions)
+    }
     remedies, acceptance = [], ""
-    for part in overlap.partition, overlap.other:
-        name = next(name for name, dataset in datasets.items() if part in dataset.partitions)
-        rows, partitions = f"{part.summary.row_count} rows", datasets[name].partitions
-        if _is_temporary(name):
-            remedies.append(f"omit the file {part.name} ({rows})")
-            continue
-        arguments = f"{name} --partition {part.identity}"
-        position = f"partition {partitions.index(part) + 1} of {len(partitions)}"
-        remedies.append(f"run `dualgap dataset delete {arguments}` ({rows}, {position})")
-        acceptance = f". To keep both, run `dualgap dataset accept-overlap {arguments}`"
+    for group in overlap.groups or ([overlap.partition], [overlap.other]):
+        members = [(*locations[part.identity, part.name, part.block_list], part) for part in group]
+        actions = []
+        for name, items in groupby(members, itemgetter(0)):
+            _, indices, parts = zip(*items, strict=True)
+            rows = f"{sum(part.summary.row_count for part in parts)} rows"
+            if _is_temporary(name):
+                names = ", ".join(part.name for part in parts)
+                actions.append(f"omit the file{'s' * (len(parts) > 1)} {names} ({rows})")
+                continue
+            arguments = " --partition ".join([name, *(part.identity for part in parts)])
+            positions = ", ".join(str(index + 1) for index in indices)
+            position = f"partition {positions} of {len(datasets[name].partitions)}"
+            actions.append(f"run `dualgap dataset delete {arguments}` ({rows}, {position})")
+            acceptance = f". To keep both, run `dualgap dataset accept-overlap {arguments}`"
+        remedies.append(" and ".join(actions))
     return f"{overlap.format_message()}; {', or '.join(remedies)}{acceptance}"

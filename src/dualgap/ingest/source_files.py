@@ -123,13 +123,14 @@ def describe_file(
     specification, row_count, feature_count, parameters, alternatives = properties[:5]
     others = [other for other in alternatives if other != parameters]
     hashers = list(map(_create_content_hasher, [parameters, *others]))
+    byte_hashers = [_create_content_hasher({})] if parameters else []
     with translate_errors(path), path.open("rb") as stream:
         chunks = range(math.ceil(stream.seek(0, os.SEEK_END) / HASH_CHUNK_BYTES))
         is_typed = specification.hashing and specification.hashing.version >= FIRST_TYPED_VERSION
         is_chunked = bool(is_typed) and len(chunks) > 1
         tasks = (partial(_read_chunk, path, index) for index in chunks if not is_chunked)
         for chunk in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
-            for hasher in hashers:
+            for hasher in (*hashers, *byte_hashers):
                 hasher.update(chunk)
     digest, *alternative_digests = (hasher.hexdigest() for hasher in hashers)
     choice = None
@@ -155,6 +156,7 @@ def describe_file(
         properties.part_bounds,
         len(chunks) if is_chunked else 0,
         read_key,
+        byte_digest=byte_hashers[0].hexdigest() if parameters else "",
     )
     if is_chunked and not defers_chunks:
         return description.add_chunk_digests(hash_chunks(path, chunks, thread_count))

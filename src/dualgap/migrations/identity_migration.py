@@ -1,4 +1,4 @@
-"""Stores the row identities and feature sketches of the partitions of releases before 0.4.0."""
+"""Stores the row identities and feature sketches that the partitions of earlier releases lack."""
 
 import asyncio
 import logging
@@ -23,6 +23,11 @@ ROWS_PER_COMMIT = 10**8
 Identities = dict[Digest, tuple[RowIdentity, bytes]]
 
 
+def _needs_hashing(partition: Partition) -> bool:
+    identity = partition.row_identity
+    return partition.summary.row_count > 0 and not (identity and identity.overlap_keys)
+
+
 class IdentityMigration:
     def __init__(
         self,
@@ -33,16 +38,29 @@ class IdentityMigration:
         self._tasks: dict[str, asyncio.Task[None]] = {}
 
     async def hash_partitions(self, names: Iterable[str]) -> bool:
-        """Serve HashOldPartitions. A partition with a lost blob stays without an identity."""
-        tasks = []
+        """Serve HashOldPartitions. A partition with a lost blob stays without an identity.
+
+        Partitions that lack only overlap_keys delay one request, and are then hashed beside the
+        others, because a large dataset takes longer than the period of an hourly pipeline allows.
+        """
+        tasks = {}
         for name in names:
-            if name not in self._tasks or self._tasks[name].done():
-                self._tasks[name] = start_shared_task(self._hash_dataset(name))
-            tasks.append(self._tasks[name])
+            if (task := self._tasks.get(name)) is None or task.done():
+                tasks[name] = self._tasks[name] = start_shared_task(self._hash_dataset(name))
+            elif not await self._has_identities(name):
+                tasks[name] = task
         if tasks:
-            await asyncio.wait(tasks, timeout=MAX_WAIT_SECONDS)
+            await asyncio.wait(tasks.values(), timeout=MAX_WAIT_SECONDS)
         self._tasks = {name: task for name, task in self._tasks.items() if not task.done()}
-        return all(task.done() and task.result() is None for task in tasks)
+        for name, task in tasks.items():
+            if (not task.done() or task.exception()) and not await self._has_identities(name):
+                return task.done() and task.result() is None
+        return True
+
+    async def _has_identities(self, name: str) -> bool:
+        dataset = await self._find_dataset(name)
+        partitions = dataset.partitions if dataset else ()
+        return all(part.row_identity for part in partitions if part.summary.row_count)
 
     async def _hash_dataset(self, name: str) -> None:
         if not (dataset := await self._find_dataset(name)):
@@ -67,9 +85,7 @@ class IdentityMigration:
             if (row_count := row_count + partition.summary.row_count) >= ROWS_PER_COMMIT:
                 await commit_identities()
 
-        pending = [
-            part for part in dataset.partitions if part.summary.row_count and not part.row_identity
-        ]
+        pending = [part for part in dataset.partitions if _needs_hashing(part)]
         await map_concurrently(hash_partition, pending, self._term.context.thread_count)
         if identities:
             await commit_identities()
@@ -79,9 +95,12 @@ class IdentityMigration:
             return
 
         def complete_partition(part: Partition) -> Partition:
-            if part.row_identity or part.block_list not in identities:
+            if not _needs_hashing(part) or part.block_list not in identities:
                 return part
             identity, sketch = identities[part.block_list]
+            if part.row_identity:
+                keys = identity.overlap_keys
+                return replace(part, row_identity=replace(part.row_identity, overlap_keys=keys))
             summary = replace(part.summary, feature_sketch=sketch)
             return replace(part, row_identity=identity, summary=summary)
 

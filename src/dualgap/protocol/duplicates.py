@@ -1,13 +1,18 @@
 """Recognizes partitions that hold the same rows, so that no row counts twice."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from dualgap.errors import ConflictError
 from dualgap.protocol.records import Partition
+from dualgap.protocol.reordered_rows import find_reordered_rows
+from dualgap.rows.row_identity import OverlapKeys
+
+_NO_KEYS = OverlapKeys(0, False)
+_SHARED_RUN_REASON = "it shares a run of rows with {}, which would count twice"
 
 
 def remove_duplicates(partitions: Iterable[Partition]) -> tuple[Partition, ...]:
@@ -34,11 +39,15 @@ def require_same_sampling_rate(name: str, negative_sampling_rate: float, known: 
 
 
 class Overlap(NamedTuple):
-    """Rows of partition would count twice, or might, because of other. reason has a {} for it."""
+    """Rows of partition would count twice, or might, because of other. reason has a {} for it.
+
+    groups has the two sets of partitions with equal rows, if those are needed to show the overlap.
+    """
 
     partition: Partition
     other: Partition
     reason: str
+    groups: tuple[Sequence[Partition], ...] = ()
 
     def format_message(self) -> str:
         return f"{self.partition.name}: {self.reason.format(repr(self.other.name))}"
@@ -59,40 +68,104 @@ def find_overlap(stored: Sequence[Partition], new: Sequence[Partition]) -> Overl
     """Compare each of new that is not appended with stored, and with the others. Reads nothing."""
     new = [part for part in new if not part.is_appended]
     partitions = [*stored, *new]
-    for find_pair in (_find_shared_run, _find_other_columns, _find_filtered_rows):
+    for find_pair in (
+        _find_shared_run,
+        _find_other_columns,
+        _find_reordered_copy,
+        _find_repeated_end,
+        _find_equal_bytes,
+        _find_filtered_rows,
+    ):
         if new and (overlap := find_pair(partitions, len(stored))):
             return overlap
     return None
 
 
-def _find_shared_run(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
-    parts = [part.row_identity.anchors if part.row_identity else b"" for part in partitions]
-    anchors = np.frombuffer(b"".join(parts), "<u8")
-    owners = np.repeat(np.arange(len(parts)), [len(part) // anchors.itemsize for part in parts])
+def _get_keys(partition: Partition) -> OverlapKeys:
+    return (partition.row_identity and partition.row_identity.overlap_keys) or _NO_KEYS
+
+
+def _list_shared_anchors(
+    encoded_anchors: Sequence[bytes], groups: Sequence[Hashable]
+) -> Iterator[tuple[int, int]]:
+    """Yield (index, earlier index) for items of different groups that have an anchor in common."""
+    anchors = np.frombuffer(b"".join(encoded_anchors), "<u8")
+    counts = [len(item) // anchors.itemsize for item in encoded_anchors]
+    owners = np.repeat(np.arange(len(counts)), counts)
     ascending = np.sort(anchors)
     is_shared = np.isin(anchors, ascending[1:][ascending[1:] == ascending[:-1]])
-    first_owners: dict[int, int] = {}
+    first_owners = defaultdict[int, dict[Hashable, int]](dict)
     for anchor, owner in zip(anchors[is_shared].tolist(), owners[is_shared].tolist(), strict=True):
-        if (other := first_owners.setdefault(anchor, owner)) != owner >= stored_count:
-            reason = "it shares a run of rows with {}, which would count twice"
-            return Overlap(partitions[owner], partitions[other], reason)
+        first_owners[anchor].setdefault(groups[owner], owner)
+        others = (index for group, index in first_owners[anchor].items() if group != groups[owner])
+        if (other := next(others, None)) is not None:
+            yield owner, other
+
+
+def _find_shared_run(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
+    anchors = [part.row_identity.anchors if part.row_identity else b"" for part in partitions]
+    for index, other in _list_shared_anchors(anchors, range(len(partitions))):
+        if index >= stored_count:
+            return Overlap(partitions[index], partitions[other], _SHARED_RUN_REASON)
+    return None
+
+
+def _find_repeated_end(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
+    """A writer that resumes from a checkpoint starts a file with the last rows of another."""
+    keys = list(map(_get_keys, partitions))
+    anchors = [edge for item in keys for edge in (item.start_anchors, item.end_anchors)]
+    for edge, other_edge in _list_shared_anchors(anchors, ["start", "end"] * len(keys)):
+        if other_edge // 2 != edge // 2 >= stored_count:
+            return Overlap(partitions[edge // 2], partitions[other_edge // 2], _SHARED_RUN_REASON)
     return None
 
 
 def _find_other_columns(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
-    """Other label or weight columns give one file other rows, but the same features."""
-    by_features = defaultdict[int, dict[int, Partition]](dict)
+    """Other label, weight or time columns give one file other rows, but the same features."""
+    identities = [part.row_identity for part in partitions]
+    options = [identity and identity.column_digest for identity in identities]
+    if len({*options} - {None}) < 2:
+        return None
+    anchors = [
+        identity.feature_digest.to_bytes(8, "little") + _get_keys(part).feature_anchors
+        if identity
+        else b""
+        for part, identity in zip(partitions, identities, strict=True)
+    ]
+    for index, other in _list_shared_anchors(anchors, options):
+        if index >= stored_count:
+            reason = (
+                "{} has the same features, which may have been read with another --label-column, "
+                "--weight-column, --time-column or --time-resolution, and would count twice"
+            )
+            return Overlap(partitions[index], partitions[other], reason)
+    return None
+
+
+def _find_reordered_copy(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
+    keys = list(map(_get_keys, partitions))
+    if not (groups := find_reordered_rows(partitions, keys, stored_count)):
+        return None
+    group, others = groups
+    subject = f"it and {len(group) - 1} more files have" if group[1:] else "it has"
+    rest = f" and {len(others) - 1} more files" if others[1:] else ""
+    row_count = sum(part.summary.row_count for part in group)
+    reason = (
+        f"{subject} the same {row_count} rows as {{}}{rest}, in another order or division into "
+        "files, and they would count twice"
+    )
+    return Overlap(group[0], others[0], reason, groups)
+
+
+def _find_equal_bytes(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
+    """The columns of Hive directories give each copy of a file other rows."""
+    originals: dict[str, Partition] = {}
     for index, part in enumerate(partitions):
-        if identity := part.row_identity:
-            by_columns = by_features[identity.feature_digest]
-            by_columns.setdefault(identity.column_digest, part)
-            others = (item for key, item in by_columns.items() if key != identity.column_digest)
-            if index >= stored_count and (other := next(others, None)):
-                reason = (
-                    "{} has the same features, which may have been read with another "
-                    "--label-column or --weight-column, and would count twice"
-                )
-                return Overlap(part, other, reason)
+        if part.byte_digest and _get_keys(part).is_diverse:
+            original = originals.setdefault(part.byte_digest, part)
+            if original is not part and index >= stored_count:
+                reason = "it is a copy of {}, so its rows would count twice"
+                return Overlap(part, original, reason)
     return None
 
 

@@ -91,6 +91,8 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     is_data_file is set for the live rows of a file of a Delta Lake or Iceberg table. Its identity
     hashes the file's entry in the log, its deletes and its columns' names instead of the content.
 
+    byte_digest hashes the file's bytes alone, if its directories or chosen columns decide its rows.
+
     A job with a selection has the selected rows of each partition under that partition's identity.
     Its selection_key then hashes the stored block list and the RowFilter.
     """
@@ -113,6 +115,7 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     extra_columns: ExtraColumns | msgspec.UnsetType = msgspec.UNSET
     selection_key: Digest | msgspec.UnsetType = msgspec.UNSET
     is_data_file: bool | msgspec.UnsetType = msgspec.UNSET
+    byte_digest: Digest | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def workers(self) -> tuple[str, ...] | None:
@@ -145,7 +148,7 @@ class Dataset(msgspec.Struct, frozen=True):
     With snapshot, the partitions are all of its data files that have unexpired rows.
     """
 
-    record_version: ClassVar[int] = 3
+    record_version: ClassVar[int] = 4
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
     used_selectors: dict[str, tuple[str, ...]] = {}

@@ -98,9 +98,9 @@ def accumulate_digests(row_hashes: Hashes) -> Hashes:
 
 
 @compile_kernel()
-def find_first_distinct(hashes: Hashes) -> NDArray[np.int64]:
-    """Return the indices of the first MIN_DISTINCT_COUNT distinct hashes, or of all if fewer."""
-    indices, count = np.empty(MIN_DISTINCT_COUNT, np.int64), 0
+def find_first_distinct(hashes: Hashes, max_count: int) -> NDArray[np.int64]:
+    """Return the indices of the first max_count distinct hashes, or of all if fewer."""
+    indices, count = np.empty(max_count, np.int64), 0
     for index in range(len(hashes)):
         is_new = True
         for previous in range(count):
@@ -108,7 +108,7 @@ def find_first_distinct(hashes: Hashes) -> NDArray[np.int64]:
         if is_new:
             indices[count] = index
             count += 1
-            if count == MIN_DISTINCT_COUNT:
+            if count == max_count:
                 break
     return indices[:count]
 
@@ -128,7 +128,7 @@ def list_runs(row_hashes: Hashes, feature_hashes: Hashes) -> Hashes:
 def _hash_window(run_hashes: Hashes, stop: int) -> np.uint64:
     """Return 0 for a window with too few distinct runs, which unrelated logs can share."""
     window, anchor = run_hashes[stop - WINDOW_RUN_COUNT : stop], np.uint64(0)
-    if len(find_first_distinct(window)) == MIN_DISTINCT_COUNT:
+    if len(find_first_distinct(window, MIN_DISTINCT_COUNT)) == MIN_DISTINCT_COUNT:
         for run_hash in window:
             anchor = _mix_bits(anchor + run_hash)
     return anchor

@@ -1,4 +1,4 @@
-"""Identifies a sequence of rows by its content, in about 600 bytes.
+"""Identifies a sequence of rows by its content, in about 1 kB.
 
 A row's hash is a sum over its fields that differ from their defaults. It depends on no encoding or
 entry order, and a new field does not change the hashes of the rows that lack it.
@@ -6,7 +6,7 @@ entry order, and a new field does not change the hashes of the rows that lack it
 A digest is a polynomial of row hashes, and decides whether rows are equal or a prefix. A run is a
 maximal sequence of equal rows, and an anchor is the hash of a window of consecutive runs. Every
 sequence keeps the anchors of its windows of the lowest ranks, so shared rows give shared anchors.
-journal/row-identity.md has the measurements behind the constants.
+journal/row-identity.md and journal/reordered-rows.md have the measurements behind the constants.
 """
 
 from dataclasses import dataclass
@@ -31,8 +31,31 @@ ANCHOR_COUNT = 64
 WINDOW_RUN_COUNT = 30
 # Unrelated logs can have a start or a window of fewer distinct rows in common.
 MIN_DISTINCT_COUNT = 8
+# Unrelated files of fewer distinct rows can have equal counts of each.
+DIVERSE_ROW_COUNT = 32
+# A file has the anchors of its first EDGE_ANCHOR_COUNT edge windows, and of as many at that stride
+# from its end. A start that repeats up to EDGE_ANCHOR_COUNT**2 windows of an end thus has one.
+EDGE_WINDOW_RUN_COUNT, EDGE_ANCHOR_COUNT = 12, 16
+START_RUN_COUNT = EDGE_WINDOW_RUN_COUNT + EDGE_ANCHOR_COUNT - 1
+END_RUN_COUNT = EDGE_WINDOW_RUN_COUNT + EDGE_ANCHOR_COUNT * (EDGE_ANCHOR_COUNT - 1)
+TAIL_RUN_COUNT = START_RUN_COUNT + END_RUN_COUNT
+FEATURE_ANCHOR_COUNT = 16
 # The last bits of the logarithms of hashing version 1 differ by CPU.
 ROUNDED_LOGARITHM_BIT_COUNT = 20
+
+
+class OverlapKeys(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """row_sum adds the rows' hashes, so it depends on neither their order nor their files.
+
+    is_diverse means that unrelated rows have an equal row_sum only by a collision of hashes.
+    The anchors of edge windows omit the lengths of runs. feature_anchors hash only features.
+    """
+
+    row_sum: int
+    is_diverse: bool
+    start_anchors: bytes = b""
+    end_anchors: bytes = b""
+    feature_anchors: bytes = b""
 
 
 class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -40,7 +63,8 @@ class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     column_digest hashes the names of the label, weight and extra columns. head_digests hash the
     first MIN_DISTINCT_COUNT distinct rows and the first window, as far as they exist. anchors has
-    little-endian 64-bit integers.
+    little-endian 64-bit integers. overlap_keys is None in a plan, and until the leader has hashed
+    the rows of release 0.4.0 again.
     """
 
     digest: int
@@ -50,6 +74,7 @@ class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first_row_hash: int
     head_digests: tuple[int, ...]
     anchors: bytes
+    overlap_keys: OverlapKeys | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -66,6 +91,7 @@ class RowSketch:
     digest: int
     digest_without_last_row: int
     feature_digest: int
+    row_sum: int
     first_distinct: Hashes
     head_runs: Hashes
     tail_runs: Hashes
@@ -78,8 +104,8 @@ class RowSketch:
         anchors = np.array(sorted(distinct), np.uint64)
         is_cyclic = 2 * np.count_nonzero(self.samples[:, 2] > 1) > len(self.samples)
         head_digests = self.end_anchors[:1].tolist()
-        if len(self.first_distinct) == MIN_DISTINCT_COUNT:
-            head_digests.insert(0, xxhash.xxh3_64_intdigest(_encode_hashes(self.first_distinct)))
+        if len(self.first_distinct) >= MIN_DISTINCT_COUNT:
+            head_digests.insert(0, _hash_array(self.first_distinct[:MIN_DISTINCT_COUNT]))
         columns = specification.hashing or specification.target_columns
         names = [columns.label_column, columns.weight_column] if columns else []
         if specification.extra_columns:
@@ -92,13 +118,39 @@ class RowSketch:
             int(self.first_distinct[0, 0]),
             tuple(head_digests),
             b"" if is_cyclic else _encode_hashes(anchors),
+            OverlapKeys(self.row_sum, False) if is_cyclic else self._create_overlap_keys(),
         )
+
+    def _create_overlap_keys(self) -> OverlapKeys:
+        """No window of the end includes the start, which tables of the same keys can share."""
+        size, stride = EDGE_WINDOW_RUN_COUNT, EDGE_ANCHOR_COUNT
+        start, end = self.head_runs[:START_RUN_COUNT, 0], self.tail_runs[START_RUN_COUNT:, 0]
+        start_windows = [start[index : index + size] for index in range(len(start) - size + 1)]
+        end_windows = [end[index : index + size] for index in range(len(end) - size, -1, -stride)]
+        feature_windows = [self.head_runs[1:, 1], self.tail_runs[-WINDOW_RUN_COUNT - 1 : -1, 1]]
+        ranks = self.samples[:FEATURE_ANCHOR_COUNT]
+        return OverlapKeys(
+            self.row_sum,
+            len(self.first_distinct) == DIVERSE_ROW_COUNT,
+            _hash_windows(start_windows, size),
+            _hash_windows(end_windows, size),
+            _hash_windows(feature_windows, size) + _encode_hashes(ranks[ranks[:, 1] != 0, 0]),
+        )
+
+
+def _hash_windows(windows: list[Hashes], min_distinct_count: int) -> bytes:
+    anchors = [_hash_array(item) for item in windows if len({*item.tolist()}) >= min_distinct_count]
+    return _encode_hashes(np.array(anchors, np.uint64))
+
+
+def _hash_array(hashes: Hashes) -> int:
+    return xxhash.xxh3_64_intdigest(_encode_hashes(hashes))
 
 
 def encode_sketch(sketch: RowSketch) -> bytes:
     fields = list(vars(sketch).values())
-    arrays = [(array.shape, _encode_hashes(array)) for array in fields[4:]]
-    return msgspec.msgpack.encode((fields[:4], arrays))
+    arrays = [(array.shape, _encode_hashes(array)) for array in fields[5:]]
+    return msgspec.msgpack.encode((fields[:5], arrays))
 
 
 def decode_sketch(content: bytes) -> RowSketch:
@@ -128,16 +180,17 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
         *map(view_read_only, arrays), ROUNDED_LOGARITHM_BIT_COUNT if depends_on_cpu else 0
     )
     digests = kernels.accumulate_digests(row_hashes)
-    first_indices = kernels.find_first_distinct(row_hashes)
+    first_indices = kernels.find_first_distinct(row_hashes, DIVERSE_ROW_COUNT)
     runs = kernels.list_runs(row_hashes, feature_hashes)
     sketch = RowSketch(
         rows.row_count,
         int(digests[-1]),
         int(digests[-2]),
         int(feature_hashes.sum()),
+        int(row_hashes.sum()),
         np.column_stack([row_hashes[first_indices], first_indices.astype(np.uint64)]),
         runs[: WINDOW_RUN_COUNT + 1].copy(),
-        runs[-WINDOW_RUN_COUNT - 1 :].copy(),
+        runs[-TAIL_RUN_COUNT:].copy(),
         *kernels.sample_windows(runs),
     )
     return sketch, digests
@@ -165,7 +218,8 @@ def merge_sketches(first: RowSketch, second: RowSketch) -> RowSketch:
     kernels = _import_kernels()
     shifted = second.first_distinct + np.array([0, first.row_count], np.uint64)
     distinct = np.concatenate([first.first_distinct, shifted])
-    samples, end_anchors = kernels.sample_windows(_join_runs(first.tail_runs, second.head_runs))
+    boundary_runs = _join_runs(first.tail_runs[-WINDOW_RUN_COUNT - 1 :], second.head_runs)
+    samples, end_anchors = kernels.sample_windows(boundary_runs)
     samples = np.concatenate([first.samples, samples, second.samples])
     _, first_indices, groups = np.unique(samples[:, 0], return_index=True, return_inverse=True)
     merged_samples = samples[first_indices]
@@ -176,9 +230,10 @@ def merge_sketches(first: RowSketch, second: RowSketch) -> RowSketch:
         merge_digests(first.digest, second.digest, second.row_count),
         merge_digests(first.digest, second.digest_without_last_row, second.row_count - 1),
         (first.feature_digest + second.feature_digest) % 2**64,
-        distinct[kernels.find_first_distinct(distinct[:, 0].copy())],
+        (first.row_sum + second.row_sum) % 2**64,
+        distinct[kernels.find_first_distinct(distinct[:, 0].copy(), DIVERSE_ROW_COUNT)],
         _join_runs(first.head_runs, second.head_runs)[: WINDOW_RUN_COUNT + 1],
-        _join_runs(first.tail_runs, second.tail_runs)[-WINDOW_RUN_COUNT - 1 :],
+        _join_runs(first.tail_runs, second.tail_runs)[-TAIL_RUN_COUNT:],
         merged_samples[:ANCHOR_COUNT],
         np.concatenate([end_anchors[:1], end_anchors[-1:]]),
     )

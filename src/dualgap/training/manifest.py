@@ -51,7 +51,7 @@ class Plan(msgspec.Struct, frozen=True):
     factors have changed is in both.
     """
 
-    record_version: ClassVar[int] = 3
+    record_version: ClassVar[int] = 4
     job_id: str
     problem: Problem
     specification: FeatureSpecification

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from dualgap import ReadOptions
-from dualgap.errors import ConflictError
+from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.formats.tables import hashing
 from dualgap.ingest import parser_service
 from dualgap.ingest.parser_pool import ParserPool
@@ -103,3 +103,67 @@ def test_partition_records_whether_its_last_line_ends(
     path = write_content(tmp_path / name, content + ending)
     (partition,) = shared_client.import_files(unique_name, path).added
     assert partition.unterminated_length == (0 if ending else len(content.splitlines()[-1]))
+
+
+def write_log(path, indices):
+    path.parent.mkdir(exist_ok=True)
+    lines = (f"{index % 2},u{index},2026-01-01T{1 + index // 100:02}:30:00\n" for index in indices)
+    path.write_text("label,user,time\n" + "".join(lines))
+    return path
+
+
+def test_rerun_of_an_hour_is_refused_until_it_replaces_the_first_run(
+    shared_client, tmp_path, unique_name
+):
+    def write_run(run, file_count):
+        parts = np.array_split(np.random.default_rng(file_count).permutation(600), file_count)
+        return [
+            write_log(tmp_path / f"part-{index}-{run}.csv", part)
+            for index, part in enumerate(parts)
+        ]
+
+    options = ReadOptions(time_column="time")
+    stored = shared_client.import_files(unique_name, write_run("a", 2), options).partitions
+    rerun = write_run("b", 3)
+    with pytest.raises(ConflictError, match=r"same 600 rows .* --replace"):
+        shared_client.import_files(unique_name, rerun)
+    assert shared_client.get_dataset(unique_name).partitions == stored
+    result = shared_client.import_files(unique_name, rerun, replace=True)
+    assert [part.summary.row_count for part in result.partitions] == [200] * 3
+
+
+@pytest.mark.parametrize("row_count", [5, 600])
+def test_copy_in_another_hive_directory_is_refused_unless_it_may_be_chance(
+    shared_client, tmp_path, unique_name, row_count
+):
+    paths = [write_log(tmp_path / f"host={host}" / "log.csv", range(row_count)) for host in "ab"]
+    shared_client.import_files(unique_name, paths[0], ReadOptions(time_column="time"))
+    is_chance = row_count == 5
+    if not is_chance:
+        with pytest.raises(ConflictError, match=r"is a copy of .*host=a"):
+            shared_client.import_files(unique_name, paths[1])
+    result = shared_client.import_files(unique_name, paths[1], append=not is_chance)
+    assert len(result.partitions) == 2
+
+
+@pytest.mark.parametrize(
+    "options",
+    [ReadOptions(ignore_columns=("time",)), ReadOptions(time_column="time", time_resolution="1d")],
+    ids=["untimed", "daily"],
+)
+@pytest.mark.parametrize("indices", [(0, 600), (0, 900), (300, 900), (600, 900)], ids=str)
+def test_job_finds_shared_rows_that_were_read_with_other_time_options(
+    shared_client, tmp_path, unique_name, options, indices
+):
+    names = [f"{unique_name}-hourly", f"{unique_name}-other"]
+    hourly = write_log(tmp_path / "a.csv", range(600))
+    other = write_log(tmp_path / "b.csv", range(*indices))
+    other.write_text(other.read_text() + "\n")
+    shared_client.import_files(names[0], hourly, ReadOptions(time_column="time"))
+    shared_client.import_files(names[1], other, options)
+    if indices[0] < 600:
+        with pytest.raises(InvalidInputError, match=r"same features.*--time-resolution"):
+            shared_client.train_model(unique_name, names)
+    else:
+        shared_client.train_model(unique_name, names)
+        assert shared_client.download_model(unique_name).metadata.row_count == 900

@@ -20,6 +20,8 @@ from dualgap.protocol.api import (
     SubmitJob,
 )
 from dualgap.protocol.records import Job, JobOptions, Partition
+from dualgap.schema.read_digest import compute_read_digest
+from dualgap.schema.specification import merge_specifications
 from dualgap.storage.digests import compute_digest
 
 MAX_TEMPORARY_IMPORT_COUNT = 8
@@ -37,17 +39,20 @@ async def submit_with_sources(
     """Submit a job on options.datasets and on listing, through a temporary dataset.
 
     A job fixes its partitions at submission, so the dataset exists only from the import's commit
-    until then. Its name depends on the model and the rows. A retry therefore has equal options,
-    and the model's next submission deletes a dataset that a killed client has left.
+    until then. Its name depends on the model, the files and their read options. A retry therefore
+    has equal options, and the model's next submission deletes what a killed client has left.
     """
     descriptions = [source.description for source in listing.sources]
     identities = " ".join(compute_identities(descriptions, negative_sampling_rate))
     identities += f" {listing.snapshot.snapshot_id}" if listing.snapshot else ""
     prefix = f"{TEMPORARY_DATASET_PREFIX}.{compute_digest(options.model.encode())[:16]}."
-    dataset = prefix + compute_digest(identities.encode())[:16]
+    specifications = [(item.name, item.specification) for item in descriptions]
+    read_digest = compute_read_digest(merge_specifications(specifications)) if descriptions else 0
+    dataset = prefix + compute_digest(f"{identities} {read_digest}".encode())[:16]
+    earlier_dataset = prefix + compute_digest(identities.encode())[:16]  # Up to release 0.4.0.
     known_job = await find_job(connection, options.job_id)
     limits = [max_invalid_rows, *(source.feature_count for source in descriptions)]
-    if known_job and known_job.options.datasets[-1].startswith(dataset):
+    if known_job and known_job.options.datasets[-1].startswith((dataset, earlier_dataset)):
         dataset = known_job.options.datasets[-1]  # Releases up to 0.2.0 added no suffix.
     elif any(limits):  # Identities omit them, but they decide which rows and columns are stored.
         dataset += f".{compute_digest(repr(limits).encode())[:8]}"

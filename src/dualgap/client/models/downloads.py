@@ -10,6 +10,7 @@ from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.records import Dataset, Partition, Version
 from dualgap.runtime.fork_locks import delay_forks
 from dualgap.runtime.retries import retry_unavailable
+from dualgap.storage.digests import Digest
 from dualgap.storage.placement import GetServerSet
 
 
@@ -49,13 +50,20 @@ async def download_model(
 async def read_trained_partitions(
     connection: Connection, version: Version
 ) -> tuple[Partition, ...]:
-    if not version.manifest:
-        return ()
+    return (
+        (await read_training_rows(connection, version.manifest)).partitions
+        if version.manifest
+        else ()
+    )
+
+
+async def read_training_rows(connection: Connection, manifest_digest: Digest) -> Dataset:
+    """Return the specification and the partitions of a manifest's plan."""
     blobs = connection.blobs
     blobs.server_set = await connection.send_read(GetServerSet())
     with delay_forks():  # It imports Numba, which a ModelReader does not need.
         from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, ManifestVersion
 
-    manifest = await blobs.get_record(version.manifest, ManifestVersion, RECORD_TIMEOUT)
+    manifest = await blobs.get_record(manifest_digest, ManifestVersion, RECORD_TIMEOUT)
     # The plans of every release have the fields of a dataset.
-    return (await blobs.get_record(manifest.plan, Dataset, RECORD_TIMEOUT)).partitions
+    return await blobs.get_record(manifest.plan, Dataset, RECORD_TIMEOUT)

@@ -1,0 +1,74 @@
+"""Finds two sets of files with the same rows, as after an upstream job has run twice.
+
+The files of one run are consecutive in some order, and row_sum is additive. So two disjoint ranges
+of partitions have the same rows if they have the same sum.
+"""
+
+import re
+from collections.abc import Sequence
+
+import numpy as np
+
+from dualgap.protocol.records import Partition
+from dualgap.rows.row_identity import OverlapKeys
+
+# Up to 2,048 partitions, a range may have any length. With 30,000 it has at most 139.
+MAX_RANGE_COUNT = 2**22
+# The first number of a file's name, which counts the files of a run in part-00007-RUN.parquet.
+PART_NUMBER = re.compile(r"\d+([^/]*)$")
+
+
+def find_reordered_rows(
+    partitions: Sequence[Partition], keys: Sequence[OverlapKeys], stored_count: int
+) -> tuple[Sequence[Partition], Sequence[Partition]] | None:
+    """Return two groups with equal rows. The first has a partition from stored_count on."""
+
+    def get_run_key(index: int) -> tuple[tuple[int, ...], str]:
+        part = partitions[index]
+        start = tuple(start for start, _ in part.interval_row_counts[:1])
+        return start, PART_NUMBER.sub(r"\1", part.name)
+
+    import_order = [index for index, item in enumerate(keys) if item.row_sum]
+    run_order = sorted(import_order, key=get_run_key)
+    for order in dict.fromkeys([tuple(import_order), tuple(run_order)]):
+        is_new = [index >= stored_count for index in order]
+        if ranges := _find_equal_ranges([keys[index] for index in order], is_new):
+            others, group = sorted((order[item] for item in ranges), key=max)
+            return [partitions[index] for index in group], [partitions[index] for index in others]
+    return None
+
+
+def _find_equal_ranges(
+    keys: Sequence[OverlapKeys], is_new: Sequence[bool]
+) -> tuple[slice, slice] | None:
+    """Return the shortest pair that has a new and a diverse partition."""
+    if not any(item.is_diverse for item in keys):
+        return None
+    sums = np.cumsum(np.array([0, *(item.row_sum for item in keys)], np.uint64))
+    lengths = range(1, min(len(keys), MAX_RANGE_COUNT // len(keys)) + 1)
+    range_sums = np.concatenate([sums[length:] - sums[:-length] for length in lengths])
+    ascending = np.sort(range_sums)
+    if not len(repeated := ascending[1:][ascending[1:] == ascending[:-1]]):
+        return None
+    diverse_counts = np.cumsum([0, *(item.is_diverse for item in keys)])
+    is_diverse = np.concatenate([diverse_counts[n:] > diverse_counts[:-n] for n in lengths])
+    (indices,) = np.nonzero(np.isin(range_sums, np.intersect1d(repeated, range_sums[is_diverse])))
+    offsets = np.cumsum([0, *(len(sums) - length for length in lengths)])
+    found_lengths = np.searchsorted(offsets, indices, "right")
+    starts = indices - offsets[found_lengths - 1]
+    new_counts = np.cumsum([0, *is_new]).tolist()
+    first_ranges: dict[int, slice] = {}
+    for total, start, stop in zip(
+        range_sums[indices].tolist(),
+        starts.tolist(),
+        (starts + found_lengths).tolist(),
+        strict=True,
+    ):
+        first = first_ranges.setdefault(total, slice(start, stop))
+        is_disjoint = stop <= first.start or first.stop <= start
+        has_new = (
+            new_counts[stop] + new_counts[first.stop] > new_counts[start] + new_counts[first.start]
+        )
+        if is_disjoint and has_new:
+            return first, slice(start, stop)
+    return None
