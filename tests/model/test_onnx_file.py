@@ -86,3 +86,10 @@ def test_loading_names_the_readable_formats(tmp_path):
         InvalidInputError, match=r"expected the format \.sparse, \.parquet or \.npz"
     ):
         load_model(path)
+
+
+def test_small_probabilities_keep_their_precision():
+    content = encode_model(create_model([1.0]), ".onnx")
+    margins = np.array([-700.0, -40.0, -30.0, -1.0, 0.0, 1.0, 40.0])
+    predictions = run_graph(content, [[0]] * len(margins), margins[:, None] - 0.25)
+    np.testing.assert_allclose(predictions, np.exp(margins) / (1 + np.exp(margins)), rtol=1e-12)

@@ -14,6 +14,16 @@ BYTES_PER_WEIGHT = 16
 MAX_GRAPH_SIZE = 2**12  # Without the weights and the metadata.
 # Version 4 of ai.onnx.ml is the first whose LabelEncoder has float64 values.
 IR_VERSION, OPERATOR_SETS = 9, {"": 19, "ai.onnx.ml": 4}
+# exp(min(x, 0)) / (1 + exp(-|x|)). The Sigmoid of onnxruntime rounds to multiples of 2^-53.
+SIGMOID_NODES = (
+    ("Min", ["margins", "zero"], ["negative_parts"]),
+    ("Exp", ["negative_parts"], ["numerators"]),
+    ("Abs", ["margins"], ["magnitudes"]),
+    ("Neg", ["magnitudes"], ["exponents"]),
+    ("Exp", ["exponents"], ["odds"]),
+    ("Add", ["odds", "one"], ["denominators"]),
+    ("Div", ["numerators", "denominators"], ["predictions"]),
+)
 
 
 @delay_forks_during_first_call
@@ -41,7 +51,11 @@ def write_model(stream: BinaryIO, model: Model) -> None:
     if model.metadata.specification.offset_column:
         inputs.append(helper.make_tensor_value_info("offsets", TensorProto.DOUBLE, ["rows"]))
         terms.append("offsets")
-    link = "Sigmoid" if model.metadata.objective.has_probabilities else "Identity"
+    constants = {"axes": np.array([1]), "intercept": np.array(model.intercept, np.float64)}
+    link_nodes = [helper.make_node("Identity", ["margins"], ["predictions"])]
+    if model.metadata.objective.has_probabilities:
+        constants |= {"zero": np.array(0.0), "one": np.array(1.0)}
+        link_nodes = [helper.make_node(*node) for node in SIGMOID_NODES]
     nodes = [
         helper.make_node(
             "LabelEncoder",
@@ -55,9 +69,8 @@ def write_model(stream: BinaryIO, model: Model) -> None:
         helper.make_node("Mul", ["weights", "values"], ["products"]),
         helper.make_node("ReduceSum", ["products", "axes"], ["sums"], keepdims=0),
         helper.make_node("Sum", terms, ["margins"]),
-        helper.make_node(link, ["margins"], ["predictions"]),
+        *link_nodes,
     ]
-    constants = {"axes": np.array([1]), "intercept": np.array(model.intercept, np.float64)}
     graph = helper.make_graph(
         nodes,
         model.metadata.model,
