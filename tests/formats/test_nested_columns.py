@@ -28,7 +28,7 @@ ITEM_TYPE = pa.struct({"ID": pa.int64(), "price": pa.float64()})
 CASES = {
     "strings": (pa.list_(pa.string()), ["x", None, "", "x", "y"], {("a", "x"): 2, ("a", "y"): 1}),
     "large": (pa.large_list(pa.int8()), [7, -1], {("a", "7"): 1, ("a", "-1"): 1}),
-    "floats": (pa.list_(pa.float32()), [2.0, None, -1.0], {("a", "0"): 2, ("a", "2"): -1}),
+    "floats": (pa.list_(pa.float32()), [2.5, None, -1.0], {("a", "0"): 2.5, ("a", "2"): -1}),
     "matrix": (pa.list_(pa.list_(pa.float64())), [[], [0.0, 0.5]], {("a", "1", "1"): 0.5}),
     "struct": (ITEM_TYPE, {"ID": 7, "price": 0.5}, {("a.id", "7"): 1, ("a.price",): 0.5}),
     "structs": (

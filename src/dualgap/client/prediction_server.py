@@ -1,6 +1,7 @@
 """Scores raw rows over HTTP with a model's newest certified version (docs/serving.md)."""
 
 import contextlib
+import re
 import socket
 import time
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from dualgap.client.session.loop_thread import LoopThread
 from dualgap.cluster.certificates import is_node_credential
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.formats.tables.columns import get_hashing
+from dualgap.formats.text import quote_text
 from dualgap.model.linear_model import Model
 from dualgap.scoring.batch_scoring import load_batch_kernels, predict_rows
 from dualgap.transport.addresses import (
@@ -32,6 +34,8 @@ from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import load_tls
 
 MAX_ROW_COUNT = 10_000
+BYTE_OFFSET = re.compile(r"\(byte (\d+)\)$")
+EXCERPT_BYTES_BEFORE, EXCERPT_BYTES_AFTER = 45, 15
 REQUEST_SECONDS_BUCKETS = (0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 1.0)
 
 
@@ -158,8 +162,9 @@ class _Routes:
 
 
 async def _read_rows(request: web.Request) -> list[dict[str, Any]]:
+    body = b""
     try:
-        rows = _REQUEST_DECODER.decode(await request.read()).rows
+        rows = _REQUEST_DECODER.decode(body := await request.read()).rows
     except (
         msgspec.DecodeError,
         UnicodeDecodeError,
@@ -168,8 +173,20 @@ async def _read_rows(request: web.Request) -> list[dict[str, Any]]:
     ) as error:
         raise InvalidInputError(
             f'the body is not JSON of the form {{"rows": [{{...}}]}}: {error}'
+            + _describe_position(body, str(error))
         ) from error
     if len(rows) > MAX_ROW_COUNT:
         message = f"the request has {len(rows)} rows; the limit is {MAX_ROW_COUNT}"
         raise web.HTTPRequestEntityTooLarge(MAX_ROW_COUNT, len(rows), text=message)
     return rows
+
+
+def _describe_position(body: bytes, message: str) -> str:
+    """Quote the text around the offset in a message of the decoder."""
+    if not (match := BYTE_OFFSET.search(message)):
+        return ""
+    offset = int(match[1])
+    excerpt = body[max(0, offset - EXCERPT_BYTES_BEFORE) : offset + EXCERPT_BYTES_AFTER]
+    is_constant = body.startswith((b"NaN", b"Infinity"), offset)
+    advice = "; JSON has no NaN or Infinity, so write a missing cell as null" if is_constant else ""
+    return f" in {quote_text(excerpt.decode(errors='replace'))}{advice}"

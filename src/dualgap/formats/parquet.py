@@ -28,6 +28,8 @@ from dualgap.formats.source import (
 from dualgap.formats.tables.arrow_types import (
     create_empty_array,
     flatten_structs,
+    has_values,
+    list_map_paths,
     list_scalars,
     normalize_name,
     refuse_pandas_extension,
@@ -42,6 +44,7 @@ from dualgap.formats.tables.table_source import TableSource
 from dualgap.schema.column_types import nest_type
 from dualgap.schema.specification import (
     FIRST_TYPED_VERSION,
+    find_changed_structs,
 )
 
 BATCH_VALUE_COUNT = 2**22
@@ -225,16 +228,15 @@ class TableParquetSource(TableSource, ParquetSource):
         super().__init__(request, metadata, arrow_schema)
         known = request.known_specification
         self._known_names = set(list_used_columns(known, True) if known.hashing else ())
-        columns = [
-            (name, parent, cells)
-            for parent, field in zip(self._names, arrow_schema, strict=True)
-            for name, cells in self._flatten_column(field, create_empty_array(field.type))
-        ]
-        validate_column_count(len(columns))
-        self._parents = {name: parent for name, parent, _ in columns}
-        self._empty_columns = {name: cells for name, _, cells in columns}
+        self._empty_names = set[str]()
+        names = self._list_columns(arrow_schema)
+        if request.hashing_version >= FIRST_TYPED_VERSION:
+            # A placeholder for a struct may have any type.
+            changed = find_changed_structs(self._parents, self._known_names)
+            structs = {parent for parent, _ in changed}.intersection(self._parents)
+            self._empty_names = {name for name in structs if not self.has_values(name)}
         self._classify_numbers = functools.cache(self._scan_numbers)
-        names = [name for name, _, _ in columns]
+        names = self._list_columns(arrow_schema) if self._empty_names else names
         self.resolve_columns(TableSchema(names, list(map(self._infer_kind, names)), True))
         refuse_invalid_columns(self._column_errors, self.used_names)
         parents = (self._parents[name] for name in self.used_names if name in self._parents)
@@ -243,6 +245,18 @@ class TableParquetSource(TableSource, ParquetSource):
         for name in self._used_names if request.hashing_version >= FIRST_TYPED_VERSION else ():
             refuse_pandas_extension(self._fields[name])
         self.resolve_types()
+
+    def _list_columns(self, arrow_schema: Any) -> list[str]:
+        """Return the names of the columns, and record their parents and types."""
+        columns = [
+            (name, parent, cells)
+            for parent, field in zip(self._names, arrow_schema, strict=True)
+            for name, cells in self._flatten_column(field, create_empty_array(field.type))
+        ]
+        validate_column_count(len(columns))
+        self._parents = {name: parent for name, parent, _ in columns}
+        self._empty_columns = {name: cells for name, _, cells in columns}
+        return [name for name, _, _ in columns]
 
     def read_chunks(self) -> Chunks:
         self.check_roles()
@@ -278,11 +292,11 @@ class TableParquetSource(TableSource, ParquetSource):
         return super().convert_columns(dict(itertools.chain.from_iterable(fields)))
 
     def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:
-        types = {}
+        types, sampled_names = {}, self._find_first_values(names)
         for name in names:
-            containers, scalars = list_scalars(self._empty_columns[name], name)
-            if pa.types.is_null(scalars.type):
+            if not (name in sampled_names or self.has_values(name)):
                 continue
+            containers, scalars = list_scalars(self._empty_columns[name], name)
             scalar_type = get_scalar_type(scalars.type)
             if scalar_type is None:
                 raise InvalidInputError(
@@ -290,11 +304,33 @@ class TableParquetSource(TableSource, ParquetSource):
                     "--ignore-columns"
                 )
             if scalar_type.startswith("float") and name not in stated:
-                if (content := self._classify_numbers(name)) == "none":
-                    continue
-                scalar_type = scalar_type if content == "fractions" else "integer"
+                is_fractional = self._classify_numbers(name) == "fractions"
+                scalar_type = scalar_type if is_fractional else "integer"
             types[name] = nest_type(containers, scalar_type)
         return types
+
+    def _find_first_values(self, names: Sequence[str]) -> set[str]:
+        """Return those of names that have a value in the first rows. One read covers all."""
+        fields = [
+            self._fields[parent] for parent in dict.fromkeys(map(self._parents.__getitem__, names))
+        ]
+        if not fields:
+            return set()
+        with open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
+            stored_names = [field.name for field in fields]
+            batch = next(file.iter_batches(SAMPLE_ROW_COUNT, None, stored_names, False), None)
+        columns = (self._flatten_column(field, batch[field.name]) for field in fields if batch)
+        cells = dict(itertools.chain.from_iterable(columns))
+        return {name for name in names if name in cells and has_values(cells[name], name)}
+
+    def has_values(self, name: str) -> bool:
+        if pa.types.is_null(list_scalars(self._empty_columns[name], name)[1].type):
+            return False
+        return any(has_values(cells, name) for cells in self._scan_scalars(name))
+
+    def list_map_paths(self) -> Iterator[tuple[str, tuple[str, ...]]]:
+        for name in self._used_names:
+            yield from list_map_paths(self._fields[name].type, name)
 
     def sample_texts(self, name: str) -> list[str]:
         if get_scalar_type(list_scalars(self._empty_columns[name], name)[1].type) != "string":
@@ -307,7 +343,7 @@ class TableParquetSource(TableSource, ParquetSource):
     def _flatten_column(self, field: Any, cells: Any) -> Iterable[tuple[str, Any]]:
         if self.request.hashing_version < FIRST_TYPED_VERSION:
             return [(normalize_name(field.name), cells)]
-        return flatten_structs(field, cells, self._known_names)
+        return flatten_structs(field, cells, self._known_names, self._empty_names)
 
     def _scan_scalars(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
         parent = self._parents[name]
@@ -325,12 +361,20 @@ class TableParquetSource(TableSource, ParquetSource):
             return "integer"
         if not ((is_decimal or pa.types.is_floating(scalars.type)) and self.request.infers_roles):
             return "other"
-        if name in self.request.options.fractional_columns or (containers and not is_decimal):
+        stored = self.request.known_specification.hashing
+        if name in (
+            *self.request.options.fractional_columns,
+            *(stored.numeric_columns if stored else ()),
+        ):
             return "real"
         if (content := self._classify_numbers(name)) == "fractions":
             return "real"
-        # A flag of 0 and 1 is the same feature in either role.
-        return "integer" if is_decimal else "whole_float" if content == "whole" else "empty"
+        is_map = containers[-1:] == ["map"] and content != "none" and not is_decimal
+        if is_map and name not in self.request.known_specification.get_column_types():
+            return "real"  # pandas converts no value of a map to a float.
+        # A flag of 0 and 1 is the same feature in either role, but a list of them is not.
+        is_ambiguous = content == "whole" or (content == "flags" and bool(containers))
+        return "integer" if is_decimal else "whole_float" if is_ambiguous else "empty"
 
     def _scan_numbers(self, name: str) -> Literal["none", "flags", "whole", "fractions"]:
         """Classify the values of a column of floats or decimals."""

@@ -8,7 +8,12 @@ from msgspec.structs import replace
 from dualgap.errors import InvalidInputError
 from dualgap.ingest.import_planning import SourceDescription
 from dualgap.schema.column_types import unify_types
-from dualgap.schema.specification import FeatureSpecification, ReadOptions, sort_column_types
+from dualgap.schema.specification import (
+    FeatureSpecification,
+    ReadOptions,
+    require_same_nesting,
+    sort_column_types,
+)
 
 
 def unify_descriptions(
@@ -34,9 +39,11 @@ def unify_descriptions(
                 "range or position"
             )
 
-    file_types = defaultdict(set)
-    for specification in specifications:
-        for name, column_type in specification.get_column_types().items():
+    file_types = defaultdict[str, set[str]](set)
+    for file in descriptions:
+        column_types = file.specification.get_column_types() if file.estimated_row_count else {}
+        require_same_nesting(column_types, file_types, file.name, "an earlier file")
+        for name, column_type in column_types.items():
             file_types[name].add(column_type)
     types = sort_column_types({name: unify_types(file_types[name], name) for name in file_types})
 

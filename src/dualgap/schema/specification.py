@@ -1,6 +1,6 @@
 """How files are read, and what a feature index means."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, Literal
 
 import msgspec
@@ -14,6 +14,7 @@ NumericTransform = Literal["identity", "log"]
 HashingVersion = Literal[1, 2, 3, 4]
 # Pairs of a name and a type of docs/hashing.md, sorted by name.
 ColumnTypes = tuple[tuple[str, str], ...]
+MapPaths = tuple[tuple[str, tuple[str, ...]], ...]
 
 DEFAULT_HASHING_VERSION: HashingVersion = 4
 FIRST_TYPED_VERSION = 4  # From this hashing version on, columns have types.
@@ -21,6 +22,10 @@ FIRST_TYPED_VERSION = 4  # From this hashing version on, columns have types.
 DEFAULT_HASH_MODULUS, UNTYPED_HASH_MODULUS = 2**24, 2**20
 DEFAULT_LABEL_COLUMN = "label"
 DEFAULT_VECTOR_COLUMN = "features"
+NESTING_ADVICE = (
+    "a served row has only one of them, so write the column with one type in all files, give the "
+    "changed one a new name, or import into a new dataset"
+)
 
 
 class ColumnHashing(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -96,6 +101,9 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     column_types omits the columns that have had no value. has_backslash_escapes is set once a text
     table has shown Spark's dialect, which then applies to files that fit both dialects.
 
+    map_paths has each typed column that is nested in both structs and maps, with the start of its
+    name at each of its maps. JSON has objects for both, and the type does not order them.
+
     has_optional_columns is set by --feature-columns: a file may lack a feature's column, its other
     columns are ignored, and a later import may add columns and crosses.
 
@@ -115,6 +123,7 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     has_optional_columns: bool | msgspec.UnsetType = msgspec.UNSET
     event_time: EventTime | msgspec.UnsetType = msgspec.UNSET
     extra_columns: ExtraColumns | msgspec.UnsetType = msgspec.UNSET
+    map_paths: MapPaths | msgspec.UnsetType = msgspec.UNSET
 
     def get_label_column(self) -> str:
         """A format without named columns counts as having the default one."""
@@ -147,6 +156,14 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
 
     def get_column_types(self) -> dict[str, str]:
         return dict(self.column_types or ())
+
+    def get_map_paths(self) -> dict[str, tuple[str, ...]]:
+        return dict(self.map_paths or ())
+
+    def list_unread_columns(self) -> set[str]:
+        """Return the ignored columns that are in no feature."""
+        features = self.hashing.list_features() if self.hashing else set()
+        return set((self.stated_roles or StatedRoles()).ignored_columns).difference(*features)
 
     def list_typed_features(self) -> set[tuple[str, ...]]:
         """Return the columns and crosses that can add an entry to a row."""
@@ -242,6 +259,7 @@ def merge_specifications(
     for name, other in others:
         merged = _adopt_numeric_columns(_adopt_columns(merged, other), other)
         require_same_specification(other, merged, name, owner)
+        require_same_nesting(other.get_column_types(), merged.get_column_types(), name, owner)
         merged = msgspec.structs.replace(
             merged,
             vector_column=other.vector_column or merged.vector_column,
@@ -253,9 +271,52 @@ def merge_specifications(
             has_optional_columns=other.has_optional_columns or merged.has_optional_columns,
             event_time=merged.event_time or other.event_time,
             extra_columns=merge_extra_columns(merged.extra_columns, other.extra_columns),
+            map_paths=_merge_map_paths(other, merged, name, owner),
         )
         require_separate_labels(merged)
     return merged
+
+
+def _merge_map_paths(
+    actual: FeatureSpecification,
+    expected: FeatureSpecification,
+    actual_source: str,
+    expected_source: str,
+) -> MapPaths | msgspec.UnsetType:
+    merged = expected.get_map_paths()
+    for name, paths in actual.get_map_paths().items():
+        if merged.setdefault(name, paths) != paths:
+            raise ConflictError(
+                f"{actual_source}: column {name!r} has maps at {list(paths)}, but in "
+                f"{expected_source} at {list(merged[name])}; {NESTING_ADVICE}"
+            )
+    return tuple(sorted(merged.items())) or msgspec.UNSET
+
+
+def find_changed_structs(
+    names: Collection[str], other_names: Collection[str]
+) -> list[tuple[str, str]]:
+    """Return the pairs of a column that only one side has, and a field of it on only the other."""
+    own, other = set(names).difference(other_names), set(other_names).difference(names)
+    return sorted(
+        (parent, field)
+        for parents, fields in ((own, other), (other, own))
+        for field in fields
+        for parent in parents.intersection(list_parent_names(field))
+    )
+
+
+def require_same_nesting(
+    actual: Collection[str], expected: Collection[str], actual_source: str, expected_source: str
+) -> None:
+    """Refuse a column with values that is a struct in only one of two sources."""
+    for parent, field in find_changed_structs(actual, expected)[:1]:
+        sources = actual_source, expected_source
+        struct_source, other_source = sources if field in actual else reversed(sources)
+        raise ConflictError(
+            f"column {parent!r} is a struct with the field {field!r} in {struct_source}, but has "
+            f"values of another type in {other_source}; {NESTING_ADVICE}"
+        )
 
 
 def merge_extra_columns(
@@ -324,6 +385,11 @@ def _adopt_columns(
 
 def list_struct_fields(parent: str, names: Iterable[str]) -> list[str]:
     return [name for name in names if name.startswith(f"{parent}.")]
+
+
+def list_parent_names(name: str) -> list[str]:
+    """Return the names of the structs that may have this field, from the inside out."""
+    return [name[:index] for index in reversed(range(len(name))) if name[index] == "."]
 
 
 def _adopt_numeric_columns(

@@ -9,17 +9,12 @@ from mmh3 import mmh3_32_uintdigest
 from xxhash import xxh64_intdigest
 
 from dualgap.errors import InvalidInputError
-from dualgap.formats.tables.columns import (
-    get_hashing,
-    list_crossed_columns,
-    list_optional_columns,
-    list_used_columns,
-)
+from dualgap.formats.tables.columns import get_hashing, list_crossed_columns
+from dualgap.formats.tables.model_columns import ModelColumns, get_model_columns
 from dualgap.formats.tables.python_cells import (
     INTEGER_TYPES,
     convert_number,
     encode_cell,
-    find_columns,
     list_features,
     select_field,
     validate_cross_size,
@@ -42,6 +37,7 @@ class RowLayout(NamedTuple):
     nested: list[tuple[str, Any, str, int, str]]
     legacy_categories: list[tuple[str, Any]]
     offset_column: tuple[Any, str] | None
+    columns: ModelColumns
 
 
 def predict_row(row: Mapping[Any, Any], model: Model) -> float:
@@ -56,7 +52,7 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     else:
         column_keys = _hash_categories(row, layout.categories)
         for name, row_key, column_type, key, path in layout.nested:
-            features = list_features(row[row_key], name, column_type, key, path)
+            features = list_features(row[row_key], name, column_type, key, path, layout.columns)
             if name not in hashing.numeric_columns:
                 column_keys[name] = [key for key, _ in features]
                 continue
@@ -84,7 +80,7 @@ def sum_numbers(
     margin = model.intercept
     if layout.offset_column and (name := specification.offset_column):
         row_key, path = layout.offset_column
-        margin += convert_number(select_field(row[row_key], path), name)
+        margin += convert_number(select_field(row[row_key], name, path, layout.columns), name)
         if math.isnan(margin):
             raise InvalidInputError(f"column {name!r} has no value")
     is_logarithmic = get_hashing(specification).numeric_transform == "log"
@@ -148,20 +144,23 @@ def _get_weight_or_zero(model: Model, index: int) -> float:
 def find_layout(specification: FeatureSpecification, row_keys: tuple[Any, ...]) -> RowLayout:
     hashing = get_hashing(specification)
     has_types = hashing.version >= FIRST_TYPED_VERSION
-    used_names = list_used_columns(specification, needs_labels=False)
-    columns = find_columns(row_keys, used_names, has_types, list_optional_columns(specification))
-    layout = RowLayout([], [], [], [], columns.get(specification.offset_column or ""))
+    model_columns = get_model_columns(specification)
+    columns = model_columns.find_row_fields(row_keys)
+    offset_column = columns.get(specification.offset_column or "")
+    layout = RowLayout([], [], [], [], offset_column, model_columns)
     if not has_types:
-        for name in hashing.numeric_columns:
+        for name in filter(columns.__contains__, hashing.numeric_columns):
             index = mmh3_32_uintdigest(name.encode(), hashing.seed) % hashing.modulus
             layout.numbers.append((name, columns[name][0], index))
         names = dict.fromkeys([*hashing.categorical_columns, *list_crossed_columns(hashing)])
-        layout.legacy_categories.extend((name, columns[name][0]) for name in names)
+        layout.legacy_categories.extend(
+            (name, columns[name][0]) for name in names if name in columns
+        )
     for name, column_type in specification.get_column_types().items():
         if name not in columns:
             continue
         (row_key, path), key = columns[name], xxh64_intdigest(name.encode(), hashing.seed)
-        if path or "<" in column_type:
+        if path or "<" in column_type or name in model_columns.struct_names:
             layout.nested.append((name, row_key, column_type, key, path))
         elif column_type == "number":
             layout.numbers.append((name, row_key, key % hashing.modulus))

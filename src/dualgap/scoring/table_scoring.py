@@ -1,5 +1,6 @@
 """Applies a model with hashed columns to a table in memory."""
 
+from collections.abc import Collection
 from functools import partial
 from typing import Any
 
@@ -8,18 +9,24 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError, InvalidRowError
-from dualgap.formats.tables.arrow_types import flatten_structs, normalize_name
+from dualgap.formats.tables.arrow_types import flatten_structs, has_values, normalize_name
 from dualgap.formats.tables.cells import CONVERSION_ERRORS, combine_chunks
-from dualgap.formats.tables.columns import get_hashing, list_optional_columns, list_used_columns
+from dualgap.formats.tables.columns import get_hashing, list_optional_columns
 from dualgap.formats.tables.frame_columns import convert_column, count_rows, list_frame_columns
 from dualgap.formats.tables.hashing import ObjectColumn, hash_columns
-from dualgap.formats.tables.python_cells import convert_number, find_columns, select_field
+from dualgap.formats.tables.model_columns import FieldKey, get_model_columns
+from dualgap.formats.tables.python_cells import convert_number, select_field
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
 from dualgap.migrations.hashing.rows import convert_objects
 from dualgap.model.linear_model import Model
 from dualgap.runtime.fork_locks import delay_forks_during_first_call
 from dualgap.runtime.parallel import count_cores, run_in_order
-from dualgap.schema.specification import FIRST_TYPED_VERSION, FeatureSpecification
+from dualgap.schema.specification import (
+    FIRST_TYPED_VERSION,
+    FeatureSpecification,
+    find_changed_structs,
+    require_same_nesting,
+)
 
 BATCH_CELL_COUNT = 2**20
 # Each thread holds a batch, and the GIL limits the gain of more threads.
@@ -48,18 +55,15 @@ def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     return np.concatenate([np.empty(0), *run_in_order(iter(tasks), thread_count)])
 
 
-def _select_columns(table: Any, model: Model) -> tuple[dict[Any, Any], dict[str, tuple[Any, str]]]:
+def _select_columns(table: Any, model: Model) -> tuple[dict[Any, Any], dict[str, FieldKey]]:
     """Return the used columns by key, and each name's key and struct path.
 
     The columns are ChunkedArrays or lists of equal length. No other column is converted.
     """
-    specification = model.metadata.specification
-    has_structs = get_hashing(specification).version >= FIRST_TYPED_VERSION
+    model_columns = get_model_columns(model.metadata.specification)
     try:
         all_columns = _list_columns(table)
-        names = list_used_columns(specification, needs_labels=False)
-        optional_names = list_optional_columns(specification)
-        fields = find_columns((key for key, _ in all_columns), names, has_structs, optional_names)
+        fields = model_columns.find_table_fields(key for key, _ in all_columns)
         cells, columns = dict(all_columns), {}
         for key in dict(fields.values()):
             column = _convert_column(cells[key], normalize_name(str(key)), model)
@@ -73,28 +77,44 @@ def _select_columns(table: Any, model: Model) -> tuple[dict[Any, Any], dict[str,
 
 
 def _select_fields(
-    columns: dict[Any, Any], fields: dict[str, tuple[Any, str]], specification: FeatureSpecification
+    columns: dict[Any, Any], fields: dict[str, FieldKey], specification: FeatureSpecification
 ) -> dict[str, Any]:
     """Return the argument of hash_columns."""
-    selected, flattened = {}, {}
+    selected, flattened = {}, dict[Any, dict[str, Any]]()
+    model_columns = get_model_columns(specification)
+    has_structs = get_hashing(specification).version >= FIRST_TYPED_VERSION
     for name, (key, path) in fields.items():
         column = columns[key]
         if isinstance(column, list) and name == specification.offset_column:
-            numbers = [convert_number(select_field(cell, path), name) for cell in column]
-            selected[name] = pa.array(numbers, pa.float64())
+            offsets = (select_field(cell, name, path, model_columns) for cell in column)
+            selected[name] = pa.array([convert_number(x, name) for x in offsets], pa.float64())
         elif isinstance(column, list):
-            selected[name] = ObjectColumn(column, path)
-        elif not path:
+            selected[name] = ObjectColumn(column, path, model_columns)
+        elif not (path or (has_structs and name in model_columns.struct_names)):
             selected[name] = combine_chunks(column)
         else:
             if key not in flattened:
-                field = pa.field(str(key), column.type)
-                flattened[key] = dict(flatten_structs(field, combine_chunks(column), fields))
+                flattened[key] = _flatten_column(key, combine_chunks(column), fields, specification)
             if name in flattened[key]:
                 selected[name] = flattened[key][name]
             elif name not in list_optional_columns(specification):
-                raise InvalidInputError(f"column {key!r} of type {column.type} has no {path!r}")
+                raise InvalidInputError(f"column {key!r} of type {column.type} has no {name!r}")
+            else:
+                model_columns.refuse_misspellings(flattened[key], name, name)
     return selected
+
+
+def _flatten_column(
+    key: Any, cells: Any, names: Collection[str], specification: FeatureSpecification
+) -> dict[str, Any]:
+    field = pa.field(str(key), cells.type)
+    columns = dict(flatten_structs(field, cells, names))
+    types = specification.get_column_types()
+    changed = {name for pair in find_changed_structs(columns, types) for name in pair}
+    empty = {name for name in changed & columns.keys() if not has_values(columns[name], name)}
+    present = columns.keys() - empty - specification.list_unread_columns()
+    require_same_nesting(present, types, "the table", "the model")
+    return dict(flatten_structs(field, cells, names, empty)) if empty else columns
 
 
 def _list_columns(table: Any) -> list[tuple[Any, Any]]:

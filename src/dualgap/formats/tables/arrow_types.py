@@ -9,6 +9,8 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError
+from dualgap.schema.column_types import NULL_TEXT
+from dualgap.schema.specification import list_struct_fields
 
 LIST_TYPES = (
     pa.ListType,
@@ -132,40 +134,72 @@ def create_empty_array(cell_type: Any) -> Any:
     return pa.nulls(0, cell_type)
 
 
+def has_values(cells: Any, name: str) -> bool:
+    """Return whether a column without structs has a scalar that is not missing."""
+    scalars = list_scalars(cells, name)[1]
+    if scalars.type not in TEXT_TYPES:
+        return bool(scalars.is_null(nan_is_null=True).false_count)
+    missing = pa.array([None, "", NULL_TEXT], scalars.type)
+    return bool(pc.is_in(scalars, missing).false_count)
+
+
 def flatten_structs(
-    field: Any, cells: Any, expected_names: Collection[str], name: str | None = None
+    field: Any, cells: Any, expected_names: Collection[str], empty_names: Collection[str] = ()
 ) -> Iterator[tuple[str, Any]]:
     """Yield the normalized name and the cells of each column that field consists of.
 
-    Cells of the null type stand for all of expected_names that a struct in their position has.
+    Cells of the null type, and the columns empty_names, which have no values, stand for all of
+    expected_names that a struct in their position has.
     """
-    name = normalize_name(field.name) if name is None else name
-    if _get_pandas_extension(field) or not _may_have_struct(cells.type):
+    for name, column in _flatten_field(field, cells, normalize_name(field.name)):
+        is_empty = name in empty_names or pa.types.is_null(_get_innermost_type(column.type))
+        if is_empty and name not in expected_names:
+            fields, nulls = list_struct_fields(name, expected_names), pa.nulls(len(cells))
+            yield from [(other, nulls) for other in fields] or [(name, column)]
+        else:
+            yield name, column
+
+
+def _flatten_field(field: Any, cells: Any, name: str) -> Iterator[tuple[str, Any]]:
+    if _get_pandas_extension(field) or not pa.types.is_struct(_get_innermost_type(cells.type)):
         yield name, cells
         return
     cells = decode_cells(cells, name)
     if pa.types.is_struct(cells.type):
         for child, child_cells in zip(cells.type, cells.flatten(), strict=True):
-            child_name = f"{name}.{normalize_name(child.name)}"
-            yield from flatten_structs(child, child_cells, expected_names, child_name)
-    elif get_container(cells.type):
-        offsets, keys, elements = split_container(cells)
-        child = pa.field(name, elements.type)
-        for child_name, child_cells in flatten_structs(child, elements, expected_names, name):
-            if keys is None:
-                yield child_name, pa.LargeListArray.from_arrays(offsets, child_cells)
-            else:
-                yield child_name, pa.MapArray.from_arrays(offsets, keys, child_cells)
-    else:
-        names = [other for other in expected_names if other.startswith(f"{name}.")]
-        is_struct = pa.types.is_null(cells.type) and names and name not in expected_names
-        yield from ((other, cells) for other in (names if is_struct else [name]))
+            yield from _flatten_field(child, child_cells, f"{name}.{normalize_name(child.name)}")
+        return
+    offsets, keys, elements = split_container(cells)
+    for child_name, child_cells in _flatten_field(pa.field(name, elements.type), elements, name):
+        if keys is None:
+            yield child_name, pa.LargeListArray.from_arrays(offsets, child_cells)
+        else:
+            yield child_name, pa.MapArray.from_arrays(offsets, keys, child_cells)
 
 
-def _may_have_struct(cell_type: Any) -> bool:
-    if pa.types.is_struct(cell_type) or pa.types.is_null(cell_type):
-        return True
-    for attribute in "storage_type", "item_type", "value_type":
-        if hasattr(cell_type, attribute):
-            return _may_have_struct(getattr(cell_type, attribute))
-    return False
+def list_map_paths(
+    cell_type: Any, name: str, paths: tuple[str, ...] = (), is_field: bool = False
+) -> Iterator[tuple[str, tuple[str, ...]]]:
+    """Yield the items of FeatureSpecification.map_paths for a column."""
+    if pa.types.is_struct(cell_type):
+        for child in cell_type:
+            yield from list_map_paths(
+                child.type, f"{name}.{normalize_name(child.name)}", paths, True
+            )
+    elif (inner_type := _get_inner_type(cell_type)) is not None:
+        paths = (*paths, name) if pa.types.is_map(cell_type) else paths
+        yield from list_map_paths(inner_type, name, paths, is_field)
+    elif paths and is_field:
+        yield name, paths
+
+
+def _get_inner_type(cell_type: Any) -> Any:
+    """Return the type that a list, a map or an encoding stores, and otherwise None."""
+    attributes = "storage_type", "item_type", "value_type"
+    return next((getattr(cell_type, name) for name in attributes if hasattr(cell_type, name)), None)
+
+
+def _get_innermost_type(cell_type: Any) -> Any:
+    """Return the type within all lists, maps and encodings, which may be a struct."""
+    inner_type = _get_inner_type(cell_type)
+    return cell_type if inner_type is None else _get_innermost_type(inner_type)

@@ -201,9 +201,16 @@ class _Converter:
         return "struct" if is_struct else "map"
 
     def _find_stored_container(self, name: str, depth: int) -> str | None:
-        types = self._get_specification().get_column_types()
-        containers = split_type(types[name])[0] if name in types else ()
-        return containers[depth] if depth < len(containers) else None
+        specification = self._get_specification()
+        types, map_paths = specification.get_column_types(), specification.get_map_paths()
+        for column in [name] if name in types else list_struct_fields(name, map_paths):
+            containers = split_type(types[column])[0] if column in types else ()
+            container = containers[depth] if depth < len(containers) else None
+            if column == name:
+                return container
+            if container == "map" and map_paths[column][containers[:depth].count("map")] == name:
+                return container
+        return None
 
 
 def _split_fields(cells: list[Any], name: str) -> dict[str, list[Any]]:

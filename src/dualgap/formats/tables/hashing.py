@@ -34,6 +34,7 @@ from dualgap.formats.tables.hashing_kernels import (
     hash_cells,
     hash_integers,
 )
+from dualgap.formats.tables.model_columns import ModelColumns
 from dualgap.formats.tables.plain_integers import convert_integers, has_plain_integers
 from dualgap.formats.tables.python_cells import INTEGER_TYPES, list_features, validate_cross_size
 from dualgap.formats.text import quote_text
@@ -55,6 +56,7 @@ class ObjectColumn(NamedTuple):
 
     cells: Sequence[Any]
     path: str = ""
+    columns: ModelColumns | None = None
 
 
 def hash_columns(
@@ -180,7 +182,7 @@ def _hash_objects(column: ObjectColumn, name: str, column_type: str, key: int) -
     offsets, features = [0], list[tuple[int, float]]()
     for row, cell in enumerate(column.cells):
         try:
-            features += list_features(cell, name, column_type, key, column.path)
+            features += list_features(cell, name, column_type, key, column.path, column.columns)
         except InvalidInputError as error:
             raise InvalidRowError(str(error), row) from None
         offsets.append(len(features))

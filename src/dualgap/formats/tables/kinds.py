@@ -12,11 +12,13 @@ from dualgap.schema.column_types import MISSING_NUMBERS
 ColumnKind = Literal["real", "whole_float", "mixed", "integer", "local_date", "empty", "other"]
 
 NUMBER = re.compile(r"[-+]?(\d[\d.,]*|[.,]\d+)(e[-+]?\d{1,3})?", re.IGNORECASE)
-# Units and digit grouping match too: such a column is refused, not silently read as categories.
+SIGNS_AND_CURRENCIES = r"-+\u2212\u2013$\u00a2-\u00a5\u20a0-\u20cf\s"
+# Units, digit grouping and trailing signs match too: such a column is refused, not silently
+# read as categories.
 REAL_NUMBER = re.compile(
-    r"[-+\u2212($€£\s]*"
+    rf"[{SIGNS_AND_CURRENCIES}(]*"
     r"(\d*\.0*[1-9]\d*|[\d,'\u2019\s]+\.0*[1-9]\d*|[\d.\s]*,0*[1-9]\d*|\d(\.0+)?(?=e-))"
-    r"(e[-+]?\d+)?[%)$€£\s]*",
+    rf"(e[-+]?\d+)?[{SIGNS_AND_CURRENCIES}%)]*(cr|dr)?",
     re.IGNORECASE,
 )
 MAX_NUMBER_LENGTH = 64

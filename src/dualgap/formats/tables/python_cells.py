@@ -2,11 +2,11 @@
 
 import json
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import date, datetime, time
 from decimal import Decimal
 from enum import Enum
-from typing import Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 from uuid import UUID
 
 import numpy as np
@@ -14,7 +14,6 @@ import pyarrow as pa
 from xxhash import xxh64_intdigest
 
 from dualgap.errors import InvalidInputError
-from dualgap.formats.tables.arrow_types import normalize_name
 from dualgap.formats.tables.cells import CONVERSION_ERRORS, convert_numbers
 from dualgap.formats.text import quote_text
 from dualgap.schema.column_types import (
@@ -32,6 +31,9 @@ from dualgap.schema.column_types import (
     split_type,
 )
 from dualgap.schema.limits import MAX_CROSS_FEATURE_COUNT, MAX_MAGNITUDE
+
+if TYPE_CHECKING:
+    from dualgap.formats.tables.model_columns import ModelColumns
 
 # Those of pandas, and the masked element of a NumPy array.
 NULL_TYPE_NAMES = ("NAType", "NaTType", "MaskedConstant")
@@ -76,12 +78,13 @@ def list_features(
     column_type: str,
     key: int,
     path: str = "",
+    columns: "ModelColumns | None" = None,
     hash_content: Callable[[bytes, int], int] | None = None,
 ) -> Iterator[tuple[int, float]]:
     """Yield the key and the untransformed value of each feature of a cell of the column name.
 
-    path is the end of name that selects a field of the structs within cell. hash_content replaces
-    the hash function, in order to observe the bytes of each key.
+    path is the end of name that selects a field of the structs within cell, and needs columns.
+    hash_content replaces the hash function, in order to observe the bytes of each key.
     """
     hash_bytes, hash_position = hash_content or hash_category, hash_content or xxh64_intdigest
     containers, scalar_type = split_type(column_type)
@@ -94,11 +97,18 @@ def list_features(
             cell = parse_json_cell(cell, name, column_type)
         if is_missing_cell(cell):
             return
-        is_struct = path and isinstance(cell, Mapping)
-        fields = _find_fields(_index_keys(cell), path) if is_struct else None
-        if fields is not None and (fields or container != "map"):
-            for field, remaining_path in fields[:1]:
-                yield from visit_cell(cell[field], key, depth, remaining_path)
+        if (
+            columns
+            and (path or (container != "map" and name in columns.struct_names))
+            and isinstance(cell, Mapping)
+            and (
+                container != "map"
+                or not columns.is_map(cell, name, path, containers[:depth].count("map"))
+            )
+        ):
+            # Without a path, the object is for other columns: this one has fields in other files.
+            if path and (field := columns.find_struct_field(tuple(cell), name, path)):
+                yield from visit_cell(cell[field.key], key, depth, field.path)
         elif container == "map" and (entries := list_map_entries(cell)) is not None:
             for map_key, value in entries:
                 entry_key = hash_bytes(encode_cell(map_key, name, "string"), key)
@@ -110,9 +120,9 @@ def list_features(
                 element_key = hash_position(b"%d" % position, key) if is_positional else key
                 yield from visit_cell(element, element_key, depth + 1, path)
         elif container or path:
-            refuse_cell(
-                cell, name, nest_type(containers[depth:], "struct" if path else scalar_type)
-            )
+            if not (_is_missing_text(cell) or (columns and columns.is_in_column(name, path))):
+                expected_type = nest_type(containers[depth:], "struct" if path else scalar_type)
+                refuse_cell(cell, name, expected_type)
         elif scalar_type == "number":
             if not math.isnan(number := convert_number(cell, name)):
                 yield key, number
@@ -130,47 +140,12 @@ def validate_cross_size(feature_count: float, names: Sequence[str]) -> None:
         )
 
 
-def find_columns(
-    keys: Iterable[Any], names: Iterable[str], has_structs: bool, optional_names: Set[str]
-) -> dict[str, tuple[Any, str]]:
-    """Return the key of a table or row that each normalized name refers to, and its struct path.
-
-    All but one of optional_names may be absent.
-    """
-    index = _index_keys(keys)
-    matches = {name: _find_fields(index, name, has_structs) for name in names}
-    if any(matches[name] for name in optional_names):
-        matches = {
-            name: found for name, found in matches.items() if found or name not in optional_names
-        }
-    for name, found in matches.items():
-        if len(found) != 1:
-            raise InvalidInputError(f"table has {len(found)} columns named {name!r}; expected 1")
-    return {name: found[0] for name, found in matches.items()}
-
-
-def select_field(cell: Any, path: str) -> Any:
-    """Return the field of nested structs, or None if it is absent."""
-    while path and isinstance(cell, Mapping) and (fields := _find_fields(_index_keys(cell), path)):
-        cell, path = cell[fields[0][0]], fields[0][1]
+def select_field(cell: Any, name: str, path: str, columns: "ModelColumns") -> Any:
+    """Return the field of nested structs, or None if one of them is missing."""
+    while path and isinstance(cell, Mapping):
+        field = columns.find_struct_field(tuple(cell), name, path)
+        cell, path = (cell[field.key], field.path) if field else (None, "")
     return None if path else cell
-
-
-def _index_keys(keys: Iterable[Any]) -> dict[str, list[Any]]:
-    index: dict[str, list[Any]] = {}
-    for key in keys:
-        index.setdefault(normalize_name(str(key)), []).append(key)
-    return index
-
-
-def _find_fields(
-    index: Mapping[str, list[Any]], path: str, has_structs: bool = True
-) -> list[tuple[Any, str]]:
-    """Return the keys of the longest name that is path or starts it, with the remaining path."""
-    name = path
-    while has_structs and name not in index and "." in name:
-        name = name.rpartition(".")[0]
-    return [(key, path[len(name) + 1 :]) for key in index.get(name, ())]
 
 
 def encode_cell(cell: Any, name: str, scalar_type: str) -> bytes:
@@ -248,6 +223,10 @@ def is_missing_cell(cell: Any) -> bool:
     return cell is None or type(cell).__name__ in NULL_TYPE_NAMES
 
 
+def _is_missing_text(cell: Any) -> bool:
+    return isinstance(cell, str | bytes) and (not cell or cell in (NULL_TEXT, NULL_TEXT.encode()))
+
+
 def is_list_cell(cell: Any, is_ordered: bool) -> bool:
     if isinstance(cell, set | frozenset):
         return not is_ordered
@@ -267,7 +246,7 @@ def list_map_entries(cell: Any) -> Any:
 
 
 def parse_json_cell(text: str | bytes, name: str, column_type: str) -> Any:
-    if not text or text in (NULL_TEXT, NULL_TEXT.encode()):
+    if _is_missing_text(text):
         return None
     try:
         cell = json.loads(text)

@@ -2,7 +2,7 @@
 
 import dataclasses
 from abc import abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -32,7 +32,12 @@ from dualgap.schema.column_types import (
     nest_type,
     split_type,
 )
-from dualgap.schema.specification import FIRST_TYPED_VERSION, sort_column_types
+from dualgap.schema.specification import (
+    FIRST_TYPED_VERSION,
+    find_changed_structs,
+    require_same_nesting,
+    sort_column_types,
+)
 
 
 class TableSource(Source):
@@ -84,9 +89,33 @@ class TableSource(Source):
             }
         for name in types.keys() & stated.keys():
             types[name] = nest_type(split_type(types[name])[0], stated[name])
+        map_paths = request.known_specification.get_map_paths()
+        if not request.model_specification:
+            map_paths |= {name: paths for name, paths in self.list_map_paths() if name in types}
         self.specification = msgspec.structs.replace(
-            self.specification, column_types=sort_column_types(types)
+            self.specification,
+            column_types=sort_column_types(types),
+            map_paths=tuple(sorted(map_paths.items())) or msgspec.UNSET,
         )
+        self._refuse_changed_structs()
+
+    def _refuse_changed_structs(self) -> None:
+        """Optional columns would be absent in this file, but not in its rows as JSON."""
+        stored = self.request.known_specification.get_column_types()
+        names = {*self._schema.names} - self.specification.list_unread_columns()
+        names -= self._schema.constants.keys()
+        changed = {name for pair in find_changed_structs(names, stored) for name in pair}
+        names -= {name for name in changed & names if not self.has_values(name)}
+        owner = "the model" if self.request.model_specification else "the dataset"
+        require_same_nesting(names, stored, "the file", owner)
+
+    def list_map_paths(self) -> Iterable[tuple[str, tuple[str, ...]]]:
+        return ()
+
+    def has_values(self, name: str) -> bool:
+        """A text file has no structs, so its first rows suffice for a column without a type."""
+        is_typed = name in self.specification.get_column_types()
+        return is_typed or not {"", NULL_TEXT}.issuperset(self.sample_texts(name))
 
     @abstractmethod
     def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:

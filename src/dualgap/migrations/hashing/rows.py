@@ -25,7 +25,7 @@ def hash_legacy_categories(
     hashing = model.metadata.specification.hashing
     assert hashing
     version, seed = hashing.version, hashing.seed
-    column_keys = {}
+    column_keys: dict[str, str] = {}
     for name, key in columns:
         text = row[key]
         # Most cells are identifiers, which need no conversion unless they could spell a boolean.
@@ -36,9 +36,9 @@ def hash_legacy_categories(
             if version == 1 or (version == 2 and is_typed and ("." in text or ":" in text)):
                 validate_spellings([text], name, model, is_typed)
         column_keys[name] = text and f"{name}={text}"
-    keys = list(filter(None, map(column_keys.__getitem__, hashing.categorical_columns)))
+    keys = list(filter(None, map(column_keys.get, hashing.categorical_columns)))
     for cross in hashing.crosses:
-        if all(parts := [column_keys[name] for name in cross]):
+        if all(parts := [column_keys.get(name, "") for name in cross]):
             keys.append(CROSS_SEPARATOR.join(parts))
     return [mmh3_32_uintdigest(key.encode(), seed) for key in keys]
 

@@ -1,0 +1,141 @@
+"""A column's type comes from its values, and a change that would break serving is refused."""
+
+import itertools
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from dualgap import predict_row, predict_table
+from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.formats import parquet
+from dualgap.formats.readers import read_rows
+from dualgap.ingest.source_columns import unify_descriptions
+from dualgap.ingest.source_files import describe_file
+from dualgap.schema.specification import ReadOptions, merge_specifications
+from tests.formats.comparison import MODULUS, create_model, predict_file, read_file, write_file
+
+STRUCTS = pa.array([{"os": "ios"}])
+MAPS = pa.array([{"os": "ios"}], pa.map_(pa.string(), pa.string()))
+PLACEHOLDERS = [
+    *(pa.nulls(1, item) for item in (pa.int32(), pa.string(), pa.bool_(), pa.timestamp("s"))),
+    pa.nulls(1, pa.list_(pa.float64())),
+    pa.nulls(1, MAPS.type),
+    pa.array([""]),
+]
+
+
+@pytest.fixture(autouse=True)
+def use_temporary_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def write_column(cells, name="rows.parquet"):
+    pq.write_table(pa.table({"label": [1] * len(cells), "a": cells, "b": ["x"] * len(cells)}), name)
+    return Path(name)
+
+
+def import_columns(*columns, stored=None, **options):
+    """Return the specification of a dataset after one import, with one file for each column."""
+    paths = [write_column(cells, f"{index}.parquet") for index, cells in enumerate(columns)]
+    options = ReadOptions(feature_count=MODULUS, dataset_specification=stored, **options)
+    files, options = unify_descriptions([describe_file(p, str(p), options) for p in paths], options)
+    sources = [("the dataset", stored)] if stored else []
+    merged = merge_specifications(sources + [(file.name, file.specification) for file in files])
+    for path in paths:
+        assert list(read_rows(path, options))
+    return merged
+
+
+def create_index_model(specification):
+    return create_model(np.arange(MODULUS), "squared", specification)
+
+
+@pytest.mark.parametrize("feature_columns", [(), ("a", "b")])
+@pytest.mark.parametrize("cells", [["x"], [7], [0.5], [[7]], STRUCTS, MAPS])
+def test_column_without_values_decides_nothing(cells, feature_columns):
+    options = {"feature_columns": feature_columns}
+    expected = import_columns(cells, **options)
+    model = create_index_model(expected)
+    missing = predict_row({"a": None, "b": "x"}, model)
+    for empty in PLACEHOLDERS:
+        first = import_columns(empty, **options)
+        assert import_columns(cells, stored=first, **options) == expected, empty.type
+        assert import_columns(empty, stored=expected, **options) == expected, empty.type
+        assert import_columns(empty, cells, empty, **options) == expected, empty.type
+        assert predict_file(write_column(empty), model) == [missing], empty.type
+        assert predict_table({"a": empty, "b": ["x"]}, model).tolist() == [missing], empty.type
+
+
+def test_value_after_the_first_rows_decides_the_type():
+    specification = import_columns([None] * parquet.SAMPLE_ROW_COUNT + [7])
+    assert specification.get_column_types()["a"] == "integer"
+
+
+@pytest.mark.parametrize("other", [MAPS, pa.array(['{"os": "ios"}']), pa.array([[7]])])
+def test_change_between_a_struct_and_another_type_is_refused(other):
+    options, message = {"feature_columns": ("a", "b")}, "column 'a' is a struct with the field"
+    for first, second in itertools.permutations([STRUCTS, other]):
+        stored = import_columns(first, **options)
+        with pytest.raises(InvalidInputError, match=message):
+            import_columns(second, stored=stored, **options)
+        with pytest.raises(InvalidInputError, match=message):
+            import_columns(first, second, **options)
+        with pytest.raises(InvalidInputError, match=message):
+            predict_file(write_column(second), create_index_model(stored))
+        with pytest.raises(InvalidInputError, match="column 'a'"):
+            predict_table({"a": second, "b": ["x"]}, create_index_model(stored))
+
+
+def test_map_of_structs_cannot_become_a_struct_of_maps():
+    stored = import_columns(pa.array([{"k": {"os": "ios"}}], pa.map_(pa.string(), STRUCTS.type)))
+    with pytest.raises(ConflictError, match=r"'a\.os' has maps at \['a\.os'\]"):
+        import_columns(pa.StructArray.from_arrays([MAPS], ["os"]), stored=stored)
+
+
+@pytest.mark.parametrize("other", [MAPS, pa.array(["x"]), pa.array([["x"]])])
+def test_dataset_that_stored_both_types_is_served_like_its_files(other):
+    """Release 0.4.0 accepted the change."""
+    stored = import_columns(STRUCTS, feature_columns=("a", "b"))
+    types = stored.get_column_types() | import_columns(other).get_column_types()
+    hashing = msgspec.structs.replace(stored.hashing, categorical_columns=("a", "a.os", "b"))
+    types = tuple(sorted(types.items()))
+    stored = msgspec.structs.replace(stored, hashing=hashing, column_types=types)
+    model = create_index_model(stored)
+    for cells in STRUCTS, other:
+        assert import_columns(cells, stored=stored) == stored
+        expected, row = predict_file(write_column(cells), model), {"a": cells[0], "b": "x"}
+        assert predict_table({"a": cells, "b": ["x"]}, model).tolist() == expected
+        if other is MAPS and cells is STRUCTS:
+            with pytest.raises(InvalidInputError, match="both as a map and as a struct"):
+                predict_row(row, model)
+        else:
+            assert [predict_row(row, model)] == expected
+
+
+@pytest.mark.parametrize("floats", [[[7.0, None]], [[0.0, 1.0]], [{"b": [7.0]}]])
+def test_list_of_whole_floats_needs_a_role(floats):
+    with pytest.raises(InvalidInputError, match="floating-point type but only whole numbers"):
+        import_columns(floats)
+    for role, column_type in ("numeric", "list<number>"), ("categorical", "list<integer>"):
+        stored = import_columns(floats, **{f"{role}_columns": "a"})
+        assert column_type in stored.get_column_types().values()
+        assert import_columns(floats, stored=stored) == stored
+
+
+@pytest.mark.parametrize("create_type", [pa.list_, lambda item: pa.map_(pa.string(), item)])
+def test_stored_integers_accept_whole_floats(create_type):
+    cells = [[7]] if create_type is pa.list_ else [{"k": 7}]
+    stored = import_columns(pa.array(cells, create_type(pa.int64())))
+    assert import_columns(pa.array(cells, create_type(pa.float64())), stored=stored) == stored
+
+
+@pytest.mark.parametrize("form", ["{}-", "{}+", "{} CR", "\u2013{}", "\u00a5{}", "{} \u20bd"])
+def test_numbers_with_a_trailing_sign_or_a_currency_are_no_categories(form):
+    lines = [f"1,{form.format(index + 0.5)}\n" for index in range(3)]
+    path = write_file(Path("rows.csv"), "label,a\n0,0.25\n" + "".join(lines))
+    with pytest.raises(InvalidInputError, match=r"line 3: column 'a' has .* expected a number"):
+        read_file(path)
