@@ -10,11 +10,12 @@ import net.jpountz.xxhash.XXHashFactory;
 /**
  * Hashing version 4 of docs/hashing.md, with the fields of a model's specification. It needs Java 17 and lz4-java.
  * A row maps the names in columnTypes to null, String, byte[], Boolean, Number, UUID, Instant, LocalDate, LocalTime,
- * List or Map. The caller flattens structs, parses JSON, and passes only cells that the column's type accepts.
+ * List or Map. The caller flattens structs and parses JSON. An invalid cell throws an IllegalArgumentException.
  */
 public record FeatureHasher(Map<String, String> columnTypes, List<String> featureColumns, List<List<String>> crosses,
                             boolean isLogarithmic, long seed, long modulus) {
     record Feature(long key, double value) {}
+    static final double MAX_CROSS_FEATURE_COUNT = 10_000, MAX_MAGNITUDE = 1e30;
     static final String INTEGER = "[-+]?\\d+(\\.0+|,00?)?|-?[1-9](\\.\\d+[eE]\\+?|[eE]\\+)\\d\\d?";
     static final String FLOAT = "[-+]?((\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?|inf|Infinity)";
     static final String DATE = "(?!0000)\\d{4}-\\d\\d-\\d\\d", TIME = "\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?";
@@ -24,13 +25,21 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
     public Map<Long, Double> hashRow(Map<String, ?> row) {
         List<Feature> features = new ArrayList<>();
         for (String name : featureColumns) features.addAll(hashColumn(row, name));
-        for (List<String> cross : crosses)
-            features.addAll(cross.stream().map(name -> hashColumn(row, name)).reduce(FeatureHasher::crossFeatures).get());
+        for (List<String> cross : crosses) {
+            List<List<Feature>> columns = cross.stream().map(name -> hashColumn(row, name)).toList();
+            double count = columns.stream().mapToDouble(List::size).reduce(1, (left, right) -> left * right);
+            if (count > MAX_CROSS_FEATURE_COUNT) throw new IllegalArgumentException("the cross " + cross + " has too many combinations");
+            if (count > 0) features.addAll(columns.stream().reduce(FeatureHasher::crossFeatures).get());
+        }
         return features.stream().collect(Collectors.toMap(item -> Long.remainderUnsigned(item.key, modulus), Feature::value, Double::sum));
     }
 
     List<Feature> hashColumn(Map<String, ?> row, String name) {
-        return columnTypes.containsKey(name) ? hashCell(row.get(name), columnTypes.get(name), hashText(name, seed)).toList() : List.of();
+        try {
+            return columnTypes.containsKey(name) ? hashCell(row.get(name), columnTypes.get(name), hashText(name, seed)).toList() : List.of();
+        } catch (IllegalArgumentException error) {
+            throw new IllegalArgumentException("column " + name + " is invalid: " + error.getMessage(), error);
+        }
     }
 
     static List<Feature> crossFeatures(List<Feature> left, List<Feature> right) {
@@ -39,6 +48,8 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
     }
 
     Stream<Feature> hashCell(Object cell, String type, long key) {
+        if (isMissing(cell)) return Stream.of();
+        if (!isAccepted(cell, type)) throw new IllegalArgumentException("the " + cell.getClass().getSimpleName() + " " + cell + " is no " + type);
         String innerType = type.replaceFirst("^\\w+<(.*)>$", "$1");
         if (cell instanceof List<?> list) return IntStream.range(0, list.size()).boxed().flatMap(position ->
             hashCell(list.get(position), innerType, type.contains("number") ? hashText(position, key) : key));
@@ -46,7 +57,7 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
             hashCell(entry.getKey(), "string", key).mapToLong(Feature::key).findFirst().orElse(hashText("", key))));
         if (cell instanceof Double || cell instanceof Float) {
             double number = ((Number) cell).doubleValue();
-            cell = Double.isNaN(number) ? null : Double.isInfinite(number) ? cell : new BigDecimal(number);
+            cell = Double.isInfinite(number) ? cell : new BigDecimal(number);
         }
         String text = cell instanceof byte[] bytes ? new String(bytes, UTF_8)
             : cell instanceof BigDecimal decimal ? decimal.stripTrailingZeros().toPlainString() : Objects.toString(cell, "");
@@ -59,7 +70,26 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
         if (!type.equals("number"))
             return Stream.of(new Feature(cell instanceof byte[] bytes ? hashBytes(bytes, key) : hashText(text, key), 1));
         double value = new BigDecimal(trimmed).doubleValue();
+        if (Math.abs(value) > MAX_MAGNITUDE) throw new IllegalArgumentException(text + " exceeds " + MAX_MAGNITUDE);
         return Stream.of(new Feature(key, isLogarithmic ? Math.copySign(Math.log1p(Math.abs(value)), value) : value));
+    }
+
+    static boolean isMissing(Object cell) {
+        if (cell instanceof Double || cell instanceof Float) return Double.isNaN(((Number) cell).doubleValue());
+        return cell == null || "".equals(cell) || "\\N".equals(cell);
+    }
+
+    static boolean isAccepted(Object cell, String type) {
+        if (type.contains("<")) return type.startsWith("list") ? cell instanceof List : cell instanceof Map;
+        if (cell instanceof String || cell instanceof byte[] || cell instanceof UUID) return true;
+        if (cell instanceof Boolean) return type.matches("number|integer|boolean");
+        if (cell instanceof Instant || cell instanceof LocalDate || cell instanceof LocalTime || cell instanceof LocalDateTime
+            || cell instanceof OffsetDateTime) return type.equals("timestamp");
+        if (!(cell instanceof Number number) || type.equals("timestamp")) return false;
+        if (type.matches("number|float\\d+")) return !(cell instanceof Float && type.equals("float64"));
+        if (cell instanceof Double || cell instanceof Float)
+            return number.doubleValue() % 1 == 0 && Math.abs(number.doubleValue()) < (cell instanceof Float ? 0x1p24 : 0x1p53);
+        return !(cell instanceof BigDecimal decimal) || decimal.stripTrailingZeros().scale() <= 0;
     }
 
     /** Returns the integer that represents text in a column of this type, or null if it is hashed as a string. */
@@ -70,9 +100,11 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
             if (type.equals("float16")) value = Math.abs(value) < 65520 ? Math.rint(value / step) * step : value / 0;
             return Double.doubleToLongBits((type.equals("float32") ? (float) value : value) + 0.0);
         }
+        if (type.equals("timestamp") && text.matches(FLOAT)) throw new IllegalArgumentException(text + " is a number of unknown unit");
         try {
             if (type.matches("integer|boolean") && text.matches(INTEGER)) {
                 if (text.matches("(\\+|-?0\\d).*")) throw new IllegalArgumentException(text + " has a leading zero or plus sign in an integer column");
+                if (text.matches(".*[eE].*") && Math.abs(Double.parseDouble(text)) >= 0x1p53) throw new IllegalArgumentException(text + " may have lost digits");
                 return new BigDecimal(text.replace(',', '.')).toBigIntegerExact();
             }
             text = text.matches(DATE) ? text + "T00:00" : text.matches(TIME) ? "1970-01-01T" + text : text;
