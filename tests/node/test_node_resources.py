@@ -10,6 +10,7 @@ from dualgap.node.context import NodeContext
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.training.messages import CacheBlocks
+from tests.coordinator.support import wait_for_repair
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EAGER_COLLECTION, Scenario
 from tests.worker.support import list_blocks
@@ -101,3 +102,22 @@ def test_deleted_partition_is_unmapped_and_loses_its_spare_copies_while_others_s
         await run_job(simulation, "new")
 
     simulation.run_scenario(delete_partition)
+
+
+def test_workers_erase_deleted_rows_after_the_removal_of_a_drained_server():
+    scenario = Scenario(0, replica_count=1, server_count=2, activities=(), read_seconds=50.0)
+    simulation = Simulation(scenario)
+    client, machines = simulation.client, simulation.cluster.machines
+    workers = simulation.cluster.list_machines("worker")
+
+    async def remove_server_and_rows():
+        await run_job(simulation, "model")
+        await client.send_change(api.DrainNode("server-1", True))
+        await wait_for_repair(simulation)
+        machines["server-1"].begin_outage(loses_power=False)
+        assert any(machine.disks[0].list_files() for machine in workers)
+        await client.send_change(api.DeleteModel("model"))
+        await client.send_change(api.DeleteDataset("window"))
+        await wait_until(lambda: not any(machine.disks[0].list_files() for machine in workers))
+
+    simulation.run_scenario(remove_server_and_rows)

@@ -125,7 +125,8 @@ class BlockCache:
     async def _find_deleted_segments(self, segments: set[Digest]) -> set[Digest]:
         server_set = self._blobs.server_set
         addresses = [server.address for server in server_set.servers if server.is_live]
-        if not addresses or len(server_set.servers) - len(addresses) >= server_set.replica_count:
+        absent_count = sum(not server.is_live for server in server_set.list_remaining_servers())
+        if not addresses or absent_count >= server_set.replica_count:
             raise UnavailableError("all replicas of a segment may be on absent servers")
 
         async def find_segments(address: str, candidates: set[Digest]) -> None:
