@@ -9,7 +9,13 @@ import pytest
 
 from dualgap.consensus.root_record import RootPointer
 from dualgap.errors import DiskFullError, MissingBlobError, UnavailableError
-from dualgap.storage.blob_service import RECORD_RESERVE_SIZE, SCRUB_PASS_INTERVAL
+from dualgap.storage.blob_messages import PutBlob
+from dualgap.storage.blob_service import (
+    COMPACTION_RESERVE_SIZE,
+    RECORD_RESERVE_SIZE,
+    SCRUB_PASS_INTERVAL,
+)
+from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.pack_format import HEADER_SIZE, encode_header
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE
@@ -238,3 +244,13 @@ def test_unreadable_record_file_counts_as_absent():
     with inject_errors(disk, "read_file"):
         assert read_record_file(disk, FIRST_PACK, RootPointer) is None
     assert read_record_file(disk, FIRST_PACK, RootPointer) == RootPointer(1, None)
+
+
+@use_virtual_time
+async def test_records_leave_space_for_two_large_roots():
+    cluster, root = MemoryCluster(1, 1), create_content(COMPACTION_RESERVE_SIZE)
+    client, disk = cluster.create_client(), cluster.disks["s0"]
+    await client.send_put(PutBlob(compute_digest(root), 1, True, memoryview(root), True), 5.0)
+    disk.capacity = disk.get_used_byte_count() + 2 * len(root)
+    with pytest.raises(DiskFullError):
+        await client.send_put(PutBlob(compute_digest(b"a"), 1, True, memoryview(b"a")), 5.0)

@@ -26,6 +26,7 @@ from dualgap.server import http as server_http
 from dualgap.server.node import Server
 from dualgap.storage.cache_files import CacheDisk
 from dualgap.storage.disk import FileDisk
+from dualgap.storage.reserving_disk import ReservingDisk
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.http import (
     add_cluster_check,
@@ -115,7 +116,7 @@ def _create_node(
     if settings.role == "worker":
         return Worker(context, CacheDisk(directory / "cache"), settings.caches_blocks), application
     if settings.role == "server":
-        server = Server(context, FileDisk(directory / "blobs"), FileDisk(directory / "marks"))
+        server = Server(context, ReservingDisk(directory / "blobs"), FileDisk(directory / "marks"))
         add_cluster_check(application, server.binding.admit_caller)
         server_http.add_routes(application, server)
         return server, application

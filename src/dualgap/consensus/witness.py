@@ -116,6 +116,10 @@ class WitnessService:
     def has_witness_record(self) -> bool:
         return self._state.witness_record != INITIAL_RECORD
 
+    def get_root_sequence(self) -> int:
+        """Return that of the stored witness record. The root before it has been acknowledged."""
+        return self._state.witness_record.pointer.sequence
+
     async def verify_disk(self, address: str) -> bool:
         """Return whether the stored record is unanimous, and has this server as a member.
 

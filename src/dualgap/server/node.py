@@ -83,7 +83,14 @@ class Server:
 
     async def _serve_blobs(self) -> None:
         await self._verified.wait()  # A server that will be refused stores and deletes nothing.
-        await gather_results([self._blob_service.run(), self._monitor_history()])
+        get_sequence = self._witness_service.get_root_sequence
+        await gather_results(
+            [
+                self._blob_service.run(),
+                self._blob_service.run_root_collection(get_sequence),
+                self._monitor_history(),
+            ]
+        )
 
     async def _monitor_history(self) -> None:
         """End a server that was paused or unreachable while a backup was restored."""

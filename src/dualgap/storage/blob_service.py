@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import errno
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
@@ -32,7 +31,7 @@ from dualgap.storage.blob_messages import (
     VerifyBlob,
 )
 from dualgap.storage.digests import Buffer, Digest, compute_digest
-from dualgap.storage.disk import Disk
+from dualgap.storage.disk import FULL_DISK_ERRNOS, Disk
 from dualgap.storage.pack_store import (
     LARGE_WRITE_SIZE,
     WRITE_STALL_SECONDS,
@@ -41,6 +40,7 @@ from dualgap.storage.pack_store import (
 )
 from dualgap.storage.range_stream import create_whole_range, stream_ranges
 from dualgap.storage.source_links import SourceLinks
+from dualgap.storage.superseded_roots import remove_superseded_roots
 from dualgap.storage.weights import HEADER_SIZE, is_weight_blob
 from dualgap.transport.calls import Access, AnyRequest, Router
 
@@ -50,6 +50,8 @@ logger = logging.getLogger(__name__)
 RECORD_RESERVE_SIZE = 64 << 20
 REWRITE_RESERVE_SIZE = 16 << 20
 COMPACTION_RESERVE_SIZE = 8 << 20
+# Readers have this long to fetch a root before a full server deletes it.
+ROOT_COLLECTION_INTERVAL = 1.0
 SCRUB_BYTES_PER_SECOND = 4 << 20
 SCRUB_PASS_INTERVAL = 30.0
 # At this interval, the bytes of all deleted blobs are erased, and failed reads are repeated.
@@ -89,6 +91,7 @@ class BlobService:
         self._source_links = SourceLinks(blobs.network)
         self._scan_id = NO_SCAN_ID
         self._reserved_byte_count = 0
+        self._max_commit_size = 0
         self._refused_copy_size, self._refusal_time = 0, 0.0
         self._index_loaded = asyncio.Event()
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
@@ -113,7 +116,12 @@ class BlobService:
     @property
     def _has_free_space(self) -> bool:
         """Includes space for the last refused copy, so that repair selects another server."""
-        return self._disk.get_free_byte_count() > RECORD_RESERVE_SIZE + self._refused_copy_size
+        reserve_size = self._extend_reserve(RECORD_RESERVE_SIZE)
+        return self._disk.get_free_byte_count() > reserve_size + self._refused_copy_size
+
+    def _extend_reserve(self, reserve_size: int) -> int:
+        """Any reserve holds the two roots of a deletion and of its GC watermark."""
+        return max(reserve_size, 2 * self._max_commit_size) if reserve_size else 0
 
     @property
     def _is_removable(self) -> bool:
@@ -124,6 +132,24 @@ class BlobService:
         await run_disk_operation(self._store.load_index)
         self._index_loaded.set()
         await gather_results([self._scrub_packs(), self._purge_packs(), self._monitor_disk()])
+
+    async def run_root_collection(self, get_root_sequence: Callable[[], int]) -> None:
+        """Keep superseded roots from using up the reserve, which every other collection needs.
+
+        get_root_sequence returns the sequence of a root whose predecessor has been acknowledged.
+        """
+        await self._index_loaded.wait()
+        min_sequence = 0
+        while True:
+            acknowledged_sequence = get_root_sequence() - 1
+            await asyncio.sleep(ROOT_COLLECTION_INTERVAL)
+            if min_sequence < acknowledged_sequence and not self._has_free_space:
+                with _log_disk_error("root_collection_failed"):
+                    await remove_superseded_roots(
+                        self._store, range(min_sequence, acknowledged_sequence)
+                    )
+                    min_sequence = acknowledged_sequence
+                    await self._store.reclaim_space()
 
     async def _scrub_packs(self) -> None:
         while True:
@@ -177,7 +203,7 @@ class BlobService:
             try:
                 return await handler(request)
             except OSError as error:
-                is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+                is_full = error.errno in FULL_DISK_ERRNOS
                 error_type = DiskFullError if is_full else DiskFailureError
                 raise error_type(f"{request_type.__name__} failed on disk: {error}") from error
 
@@ -186,6 +212,7 @@ class BlobService:
     @contextlib.contextmanager
     def _reserve_space(self, byte_count: int, reserve_size: int) -> Iterator[None]:
         """Raise DiskFullError unless reserve_size remains after this and all admitted writes."""
+        reserve_size = self._extend_reserve(reserve_size)
         free_byte_count = max(0, self._disk.get_free_byte_count() - self._reserved_byte_count)
         if free_byte_count - byte_count < reserve_size:
             raise DiskFullError(
@@ -208,6 +235,8 @@ class BlobService:
         if compute_digest(request.content) != request.digest:
             raise InvalidInputError(f"content does not match digest={request.digest!r}")
         blob = SequencedBlob(request.digest, request.write_sequence, request.content)
+        if request.is_commit:
+            self._max_commit_size = max(self._max_commit_size, len(blob.content))
         reserve_size = COMPACTION_RESERVE_SIZE if request.may_use_reserve else RECORD_RESERVE_SIZE
         with self._reserve_space(len(blob.content), 0 if request.is_commit else reserve_size):
             async with _limit_if_large(self._bulk_writes, len(blob.content)):

@@ -1,6 +1,7 @@
 """A flat directory of files, behind an interface that a simulator can implement in memory."""
 
 import contextlib
+import errno
 import os
 import shutil
 from collections.abc import Sequence
@@ -9,6 +10,8 @@ from typing import Protocol
 
 from dualgap.runtime.output_files import sync_directory
 from dualgap.storage.digests import Buffer
+
+FULL_DISK_ERRNOS = errno.ENOSPC, errno.EDQUOT
 
 
 class Disk(Protocol):

@@ -1,13 +1,14 @@
 """Repairs the blobs that the root references, and deletes the others."""
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from collections.abc import Callable, Collection
 
 from dualgap.consensus.stored_record import read_root_record
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import UnavailableError
+from dualgap.errors import DiskFullError, UnavailableError
 from dualgap.membership.heartbeats import GetIdentity, NodeIdentity
 from dualgap.runtime.concurrency import gather_results, get_loop_time
 from dualgap.runtime.tasks import Batcher
@@ -120,17 +121,19 @@ class GarbageCollector:
 
     async def _scan_blobs(self) -> None:
         """Commit the GC watermark first: later commits reference only this scan's or newer
-        blobs.
+        blobs. That also holds for the last committed one, which serves while no root fits.
         """
         writer, now = self._term.writer, get_loop_time()
         self._recent_write_sequences.append((now, writer.last_write_sequence))
         while self._recent_write_sequences[0][0] < now - GRACE_SECONDS:
             self._gc_watermark_limit = self._recent_write_sequences.popleft()[1] + 1
         initial_states = self._get_server_states()
-        await writer.advance_gc_watermark(self._gc_watermark_limit)
-        root_digest, root = writer.pointer.digest, writer.root
-        assert root_digest is not None
+        with contextlib.suppress(DiskFullError):
+            await writer.advance_gc_watermark(self._gc_watermark_limit)
+        root = writer.root
         referenced, is_complete = await writer.references.find_referenced_blobs(root)
+        root_digest = writer.pointer.digest  # A full server may already have deleted an older one.
+        assert root_digest is not None
         states = self._get_server_states()
         # An incomplete list of references allows repairs, but no deletion and no clean report.
         report = await maintain_blobs(

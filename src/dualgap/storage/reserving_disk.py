@@ -1,0 +1,60 @@
+"""A server's disk, on which other programs cannot take the space that a deletion needs."""
+
+import contextlib
+import os
+import tempfile
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+from typing import IO
+
+from dualgap.storage.digests import Buffer
+from dualgap.storage.disk import FULL_DISK_ERRNOS, FileDisk
+
+ALLOCATED_SIZE = 16 << 20
+# The space is allocated only from this much, so that a nearly full disk keeps what it has.
+MIN_FREE_SIZE = 4 * ALLOCATED_SIZE
+# A write may also need blocks for a directory entry and for the file system's own records.
+METADATA_SIZE = 64 << 10
+
+
+class ReservingDisk(FileDisk):
+    """Allocates space in an unnamed file, counts it as free, and gives it to failed writes."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._lock = threading.Lock()
+        self._file: IO[bytes] | None = None
+        self._allocated_size = 0
+        self._allocate_space()
+
+    def write_file(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
+        while True:
+            try:
+                super().write_file(name, offset, parts)
+                return self._allocate_space()
+            except OSError as error:
+                size = sum(map(len, parts)) + METADATA_SIZE
+                if error.errno not in FULL_DISK_ERRNOS or not self._release_space(size):
+                    raise
+
+    def get_free_byte_count(self) -> int:
+        return super().get_free_byte_count() + self._allocated_size
+
+    def _allocate_space(self) -> None:
+        """A read-only disk must still serve its blobs, so the next write repeats a failure."""
+        with self._lock, contextlib.suppress(OSError):
+            is_incomplete = self._allocated_size < ALLOCATED_SIZE
+            if is_incomplete and super().get_free_byte_count() >= MIN_FREE_SIZE:
+                self._file = self._file or tempfile.TemporaryFile(dir=self._directory)  # noqa: SIM115
+                os.posix_fallocate(self._file.fileno(), 0, ALLOCATED_SIZE)
+                self._allocated_size = ALLOCATED_SIZE
+
+    def _release_space(self, size: int) -> bool:
+        """Return whether any was left."""
+        with self._lock:
+            if self._file is None or not self._allocated_size:
+                return False
+            self._allocated_size = max(0, self._allocated_size - size)
+            self._file.truncate(self._allocated_size)
+            return True
