@@ -140,3 +140,7 @@ class LostRecordError(InvalidInputError, UnavailableError):
 
 class UnknownRequestError(InvalidInputError, UnavailableError):
     """A node does not serve a request. It may have another role than expected."""
+
+
+# These concern a node or its links. Any other error of a call may concern only the caller's job.
+NODE_FAULT_TYPES = CallTimeoutError, ConnectError, DiskFailureError

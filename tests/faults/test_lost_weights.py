@@ -27,8 +27,6 @@ def test_lost_weights_give_status_2_and_a_remedy(tmp_path, capsys, is_index_lost
             for disk, entry in list_copies(server, digest):
                 disk.write_file(entry.file_name, entry.offset, [bytes(entry.length)])
         wait_until(lambda: client.get_status().missing_blob_count, "a scrub and a scan")
-        # Only the job reads the parts, and it then ends with status 3.
-        for command in [export, [*train, "--warm-start"]] if is_index_lost else [export]:
-            assert main(command) == 2
-            assert "without --warm-start" in capsys.readouterr().err
-        assert main(train) == main(export) == 0
+        assert main(export) == 2
+        assert "train the model again" in capsys.readouterr().err
+        assert main([*train, "--warm-start"]) == main(export) == 0

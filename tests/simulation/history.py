@@ -21,6 +21,7 @@ class History:
     candidates until a client or a later swap depends on it, and may be lost only before that.
     open_requests holds the clients' changes that have not been acknowledged.
     Only the jobs in stalling_job_ids may stall, which none of a seed's workload does.
+    Only with has_full_servers may an old version lose its rows without `model retain`.
     """
 
     def __init__(self, cluster):
@@ -30,6 +31,7 @@ class History:
         self.candidates = {}
         self.open_requests = []
         self.stalling_job_ids = set()
+        self.has_full_servers = cluster.scenario.has_fault("full_disk")
         self._scheduler = cluster.scheduler
         self._has_rollbacks = cluster.scenario.has_fault("rollback")
         self._versions = {}
@@ -139,7 +141,12 @@ class History:
             versions = state.list_versions(model)
             if state.is_protected(model) != previous.is_protected(model):
                 self._require_request(api.ConfigureModel, model)
-            if versions != previous.list_versions(model) and model not in trained_models:
+            # _check_released_rows covers this flag.
+            old, new = (
+                [replace(item, is_weights_only=False) for item in items]
+                for items in (previous.list_versions(model), versions)
+            )
+            if old != new and model not in trained_models:
                 self._require_request(api.PromoteVersion if versions else api.DeleteModel, model)
 
     def _require_request(self, request_type, target):
@@ -208,7 +215,9 @@ class History:
             is_valid = version.is_weights_only
         else:
             is_needed = version.pinned or version == state.find_version(model, "certified")
-            is_releasable = version.certified and state.root.models[model].retained_count
+            is_releasable = (version.certified and state.root.models[model].retained_count) or (
+                self.has_full_servers and version != state.find_version(model, "latest")
+            )
             is_valid = not version.is_weights_only or (is_releasable and not is_needed)
         require_property(is_valid, "history", f"is_weights_only is wrong in {version}")
 

@@ -295,6 +295,28 @@ def add_concurrent_jobs(scenario):
     )
 
 
+def add_full_disks(scenario):
+    """Servers delete roots and jobs release old versions, while other jobs wait for workers."""
+    generator = random.Random(f"full_disks/{scenario.seed}")
+    sequences = tuple(
+        tuple(
+            replace(_generate_fault(generator, kinds, FAULT_SECONDS), target=target)
+            for _ in range(generator.randint(2, 5))
+        )
+        for kinds, target in [(["full_disk"], "server"), (["kill", "pause"], "worker")]
+    )
+    constants = EAGER_COLLECTION | {
+        "storage.blob_service.ROOT_COLLECTION_INTERVAL": generator.choice([0.02, 0.2]),
+        "coordinator.jobs.job_runner.FULL_DISK_TIMEOUT": 0.0,
+    }
+    return replace(
+        add_concurrent_changes(scenario),
+        job_count=2,
+        constants=scenario.constants | constants,
+        fault_sequences=(*scenario.fault_sequences, *sequences),
+    )
+
+
 def remove_replicas(scenario):
     """Use one replica, as with SQLite, and add the faults that its witnesses must handle."""
     generator = random.Random(f"single_replica/{scenario.seed}")
@@ -326,6 +348,7 @@ EXTENSIONS = {
     "event_time": add_event_time,
     "feature_sets": add_feature_sets,
     "concurrent_jobs": add_concurrent_jobs,
+    "full_disks": add_full_disks,
 }
 
 

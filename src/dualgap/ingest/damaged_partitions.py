@@ -17,7 +17,7 @@ async def find_damaged_partitions(
 ) -> list[tuple[Partition, int | None]]:
     """Return the partitions with a lost blob, each with its rows_per_block if that is known."""
     digests = [partition.block_list for partition in partitions]
-    damaged: dict[Digest, int | None] = dict.fromkeys(await _find_lost_blobs(blobs, digests))
+    damaged: dict[Digest, int | None] = dict.fromkeys(await find_lost_blobs(blobs, digests))
     digests = [digest for digest in digests if digest not in damaged]
     contents = await blobs.get_available_blobs(digests, READ_TIMEOUT)
     block_lists = {
@@ -29,13 +29,13 @@ async def find_damaged_partitions(
         digest: {record.dictionary, *(block.location.blob for block in record.blocks)} - {""}
         for digest, record in block_lists.items()
     }
-    lost_blobs = set(await _find_lost_blobs(blobs, sorted(set().union(*references.values()))))
+    lost_blobs = set(await find_lost_blobs(blobs, sorted(set().union(*references.values()))))
     for digest, record in block_lists.items():
         if not lost_blobs.isdisjoint(references[digest]):
             damaged[digest] = max(block.row_count for block in record.blocks)
     return [(part, damaged[part.block_list]) for part in partitions if part.block_list in damaged]
 
 
-async def _find_lost_blobs(blobs: BlobClient, digests: Sequence[Digest]) -> list[Digest]:
+async def find_lost_blobs(blobs: BlobClient, digests: Sequence[Digest]) -> list[Digest]:
     check = DurabilityCheck(blobs.network, blobs.server_set, ProtectedWriteSequences(0), digests)
     return await check.find_lost_blobs()

@@ -14,7 +14,7 @@ from dualgap.runtime.tasks import TaskCache, TaskSet
 from dualgap.server.model_service import ModelService
 from dualgap.server.shard_host import ShardHost, StoredState
 from dualgap.storage.digests import Digest
-from dualgap.training.manifest import Plan
+from dualgap.training.manifest import Plan, ShardParts
 from dualgap.training.memory import (
     compute_set_capacity,
     estimate_shard_bytes,
@@ -26,20 +26,26 @@ from dualgap.training.messages import ShardName, ShardReference
 
 @dataclass(eq=False)
 class _Job:
-    """last_states are those of released hosts, which a warm start may continue."""
+    """last_states are those of released hosts, which a warm start may continue.
+
+    continued_parts are those of the states that a warm start has taken, and that need no retention.
+    """
 
     last_request_id: AttemptId = (0, 0)
     use_time: float = 0.0
     shard_bytes: float = 0.0
     plans: TaskCache[Digest, Plan] = field(default_factory=lambda: TaskCache(1))
     hosts: dict[int, ShardHost] = field(default_factory=dict)
-    last_states: dict[int, StoredState | None] = field(default_factory=dict)
+    last_states: dict[int, StoredState] = field(default_factory=dict)
+    continued_parts: set[ShardParts] = field(default_factory=set)
 
     def estimate_bytes(self) -> float:
         return self.shard_bytes * (len(self.hosts) + len(self.last_states))
 
     def release_hosts(self) -> None:
-        self.last_states |= {index: host.last_state for index, host in self.hosts.items()}
+        for index, host in self.hosts.items():
+            if host.last_state and host.last_state[0] not in self.continued_parts:
+                self.last_states[index] = host.last_state
         self.hosts, self.plans = {}, TaskCache(1)
 
 
@@ -94,14 +100,16 @@ class JobShards:
         return job
 
     def _take_last_state(self, shard: ShardReference) -> StoredState | None:
-        """A job starts only from the parts of a plan that has ended, so its host is not needed."""
-        index = shard.shard_index
-        for job in self._jobs.values() if shard.is_initial and shard.parts else ():
+        """States are immutable, so jobs share them. A running job keeps its host."""
+        index, has_stopped = shard.shard_index, self._link.running_jobs.has_stopped
+        for plan, job in self._jobs.items() if shard.is_initial and shard.parts else ():
             host = job.hosts.get(index)
             state = host.last_state if host else job.last_states.get(index)
             if state is not None and state[0] == shard.parts:
-                job.hosts.pop(index, None)
-                job.last_states.pop(index, None)
+                job.continued_parts.add(shard.parts)
+                if has_stopped(plan, job.last_request_id):
+                    job.hosts.pop(index, None)
+                    job.last_states.pop(index, None)
                 return state
         return None
 

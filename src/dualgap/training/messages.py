@@ -6,7 +6,7 @@ from typing import Literal, Self
 import msgspec
 import numpy as np
 
-from dualgap.errors import InternalError, UnavailableError
+from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId
 from dualgap.solver.exchange.feature_sets import Announcement
 from dualgap.solver.exchange.selections import ModelQuery, ModelSelection
@@ -146,14 +146,20 @@ class WorkerResult(msgspec.Struct, frozen=True, tag=True):
 
 
 class TransferFailure(msgspec.Struct, frozen=True, tag=True):
-    """A worker could not reach storage, or the shard on server_address."""
+    """A worker could not reach storage, or the shard on server_address.
+
+    Without is_server_fault, that server has answered with an error that may be this job's alone.
+    """
 
     message: str
     server_address: str | None
     is_storage_full: bool = False
     is_internal_error: bool = False
+    is_server_fault: bool = False
 
     def create_error(self) -> UnavailableError:
+        if self.is_storage_full:
+            return DiskFullError(self.message)
         return (InternalError if self.is_internal_error else UnavailableError)(self.message)
 
 

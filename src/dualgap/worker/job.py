@@ -11,7 +11,7 @@ from typing import TypeVar
 import xxhash
 
 from dualgap.checkpoints.duals import DualArray, DualParent, encode_duals
-from dualgap.errors import DiskFullError, InternalError, UnavailableError
+from dualgap.errors import NODE_FAULT_TYPES, DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import Notifier, gather_results, run_blocking_if
 from dualgap.runtime.phase_timer import PhaseTimer
@@ -149,8 +149,12 @@ class WorkerJob:
                 self._start_preparation(control, None)
             raise
         except ShardUnavailableError as error:
-            is_internal = isinstance(error.__cause__, InternalError)
-            return TransferFailure(str(error), error.address, is_internal_error=is_internal)
+            return TransferFailure(
+                str(error),
+                error.address,
+                is_internal_error=isinstance(error.__cause__, InternalError),
+                is_server_fault=isinstance(error.__cause__, NODE_FAULT_TYPES),
+            )
         except StateMismatchError as error:
             # The next attempt reads the rows and the duals from storage.
             self._store.open_blocks.close_blocks(self._store.blocks)

@@ -8,6 +8,7 @@ from collections.abc import Collection, Mapping
 from dualgap.coordinator.jobs.shard_pool import ShardPool
 from dualgap.coordinator.jobs.task_runner import TaskRunner
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
+from dualgap.coordinator.state.root_writer import WriteLease
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import UnavailableError
 from dualgap.runtime.tasks import TaskSet
@@ -44,7 +45,7 @@ class AttemptRunner:
         self,
         phase: Phase,
         base: Digest,
-        write_sequence: int,
+        lease: WriteLease,
         parameters: StepParameters,
         block_ids: Collection[int] | None = None,
     ) -> Attempt:
@@ -54,7 +55,9 @@ class AttemptRunner:
         """
         pool, timing, get_time = self._pool, self._timing, self._term.context.get_monotonic_time
         wait_start_time = get_time()
+        lease.start_expiry()
         await pool.wait_for_owners(needs_all_blocks=phase == "statistics")
+        write_sequence = lease.hold_write_sequence()
         self._shards.assign_servers(pool.manifest)
         # Loads may end at any await, so the whole attempt uses this copy of the assignment.
         owned_blocks, costs = pool.scheduler.owned_blocks, pool.scheduler.get_fractions()
@@ -153,9 +156,15 @@ class AttemptRunner:
             return
         pool = self._pool
         counts = Counter(filter(None, (item.server_address for item in attempt.failures.values())))
+        fault_counts = Counter(
+            item.server_address for item in attempt.failures.values() if item.is_server_fault
+        )
         for address, count in counts.items():
             if 3 * count > len(pool.workers):
-                self._shards.suspend_server(address, f"{count} workers could not reach it")
+                is_server_fault = 3 * fault_counts[address] > len(pool.workers)
+                self._shards.suspend_server(
+                    address, f"the calls of {count} workers failed", is_server_fault
+                )
         # A repeated attempt may call only the failing workers, and a small job has idle ones.
         available_ids = self._term.membership.list_available_nodes("worker").keys()
         has_uncalled_worker = not (pool.workers.keys() | available_ids) <= attempt.groups.keys()

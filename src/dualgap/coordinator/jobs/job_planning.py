@@ -1,7 +1,7 @@
 """Plans a job, and stores the manifest that it starts from."""
 
-from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+import logging
+from collections.abc import Mapping
 from functools import partial
 
 import numpy as np
@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from dualgap.checkpoints.committed_state import (
     RECORD_TIMEOUT,
     ManifestVersion,
-    find_manifest,
     read_dense_weights,
 )
+from dualgap.coordinator.jobs.lost_state import find_intact_state, find_intact_weights
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import MissingBlobError, UnavailableError
+from dualgap.ingest.damaged_partitions import find_damaged_partitions
 from dualgap.migrations.offset_sampling import estimate_missing_offset_bins
 from dualgap.protocol import transitions
 from dualgap.protocol.records import Dataset, Job, JobOptions, Root, Version
@@ -26,6 +27,8 @@ from dualgap.training.block_table import ABSENT_BLOCK, BlockTable
 from dualgap.training.manifest import DualGroup, Manifest, Plan, ShardParts, create_weight_index
 from dualgap.training.memory import MAX_MEMORY_FRACTION, admit_job, estimate_dual_bytes, sum_memory
 from dualgap.training.planning import WarmStart, create_plan
+
+logger = logging.getLogger(__name__)
 
 
 async def write_initial_manifest(
@@ -43,23 +46,14 @@ async def write_initial_manifest(
     blobs = term.blobs
     datasets = {name: datasets[name] for name in options.datasets}
     servers = term.membership.list_available_nodes("server").values()
-    start, previous, previous_plan = None, None, None
-    if source is not None:
-        weights, index = await read_stored_index(term, source)
-        async with _detect_lost_weights(term, source):
-            head = await find_manifest(blobs, source.state_manifest)
-        previous, previous_plan = head or (None, None)
-        if previous and previous_plan and source.next_manifest:
-            # These weights match the duals, and the nodes have them in memory.
-            index = create_weight_index(previous_plan, previous)
-            weights = await blobs.put_record(index, write_sequence, RECORD_TIMEOUT)
-        start = WarmStart(weights, index, previous_plan)
+    start, previous = await _find_start(term, source, write_sequence) if source else (None, None)
+    previous_plan = start.plan if start else None
     intervals = await term.read_interval_summaries(datasets.values())
     plan_job = partial(create_plan, options, datasets, len(servers), start, intervals)
     plan = await run_blocking(plan_job)
     if bins := await estimate_missing_offset_bins(term, plan):
         plan = await run_blocking(plan_job, bins)
-    if start and previous and not (previous.has_verified_sums and _can_retire_rows(term, plan)):
+    if start and previous and not await _can_keep_sums(term, previous, plan):
         plan = _discard_sums(plan, start.weights)
     problem, table = plan.problem, await term.read_block_table(plan)
     if not is_admitted:
@@ -78,8 +72,12 @@ async def write_initial_manifest(
             pending_ids = await run_blocking(_list_pending_blocks, table, previous_table)
     else:
         groups = (DualGroup("", (), tuple(range(len(table)))),)
-    async with _detect_lost_weights(term, source):
+    try:
         dense_weights = await read_dense_weights(blobs, problem, start.model) if start else None
+    except MissingBlobError:  # A server finds a corrupt part only when it is read.
+        return await write_initial_manifest(
+            term, options, datasets, None, write_sequence, is_admitted
+        )
     manifest = Manifest(
         plan=await blobs.put_record(plan, write_sequence, RECORD_TIMEOUT),
         round=0,
@@ -93,6 +91,23 @@ async def write_initial_manifest(
     return await blobs.put_record(manifest, write_sequence, RECORD_TIMEOUT), problem.target_gap
 
 
+async def _find_start(
+    term: Term, source: Version, write_sequence: int
+) -> tuple[WarmStart | None, Manifest | None]:
+    """Use what is intact of source: its state, or else its weights, or else nothing."""
+    weights = _get_weights_digest(source)
+    if head := await find_intact_state(term, source.state_manifest):
+        manifest, plan = head
+        if source.next_manifest:  # These weights match the duals, and nodes have them in memory.
+            index = create_weight_index(plan, manifest)
+            weights = await term.blobs.put_record(index, write_sequence, RECORD_TIMEOUT)
+            return WarmStart(weights, index, plan), manifest
+    if stored := await find_intact_weights(term.blobs, weights):
+        return WarmStart(weights, stored, head[1] if head else None), head[0] if head else None
+    logger.warning("starting_weights_lost model=%s version=%d", source.model, source.version)
+    return None, None
+
+
 def _list_pending_blocks(table: BlockTable, previous: BlockTable) -> tuple[int, ...]:
     """Return the ids of the blocks that are new, retired, or have new factors."""
     is_pending = previous.find_blocks(table.keys) == ABSENT_BLOCK
@@ -103,22 +118,20 @@ def _list_pending_blocks(table: BlockTable, previous: BlockTable) -> tuple[int, 
 
 async def read_stored_index(term: Term, version: Version) -> tuple[Digest, WeightIndex]:
     """Return version.weights and its record."""
-    if (digest := version.weights) is None:
+    digest = _get_weights_digest(version)
+    try:
+        return digest, await term.blobs.get_record(digest, WeightIndex, RECORD_TIMEOUT)
+    except MissingBlobError:
+        await term.reader.reject_lost_weights(version)
+        raise
+
+
+def _get_weights_digest(version: Version) -> Digest:
+    if version.weights is None:
         raise UnavailableError(
             f"version {version.version} of model {version.model!r} is not migrated yet"
         )
-    async with _detect_lost_weights(term, version):
-        return digest, await term.blobs.get_record(digest, WeightIndex, RECORD_TIMEOUT)
-
-
-@asynccontextmanager
-async def _detect_lost_weights(term: Term, source: Version | None) -> AsyncIterator[None]:
-    try:
-        yield
-    except MissingBlobError:
-        if source is not None:
-            await term.reader.reject_lost_weights(source)
-        raise
+    return version.weights
 
 
 async def restart_job(term: Term, job: Job) -> Job:
@@ -174,6 +187,12 @@ async def recompute_job_sums(term: Term, job: Job, manifest: Manifest, plan: Pla
 
         root = await term.writer.commit_change(replace_head, write_sequence)
     return transitions.get_job_at(root, job_id, head)
+
+
+async def _can_keep_sums(term: Term, previous: Manifest, plan: Plan) -> bool:
+    """The rows of the retired partitions must be read to subtract them."""
+    is_possible = previous.has_verified_sums and _can_retire_rows(term, plan)
+    return is_possible and not await find_damaged_partitions(term.blobs, plan.retired_partitions)
 
 
 def _can_retire_rows(term: Term, plan: Plan) -> bool:

@@ -6,11 +6,12 @@ import logging
 import math
 from dataclasses import dataclass
 
+from dualgap.coordinator.jobs.cold_restart import discard_lost_state
 from dualgap.coordinator.jobs.job_admission import JobAdmission
 from dualgap.coordinator.jobs.job_runner import JobRunner, create_job_runner
 from dualgap.coordinator.jobs.model_selection import validate_candidate
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import DualgapError, UnavailableError
+from dualgap.errors import DualgapError, MissingBlobError, NotCertifiedError, UnavailableError
 from dualgap.protocol.api import MAX_WAIT_SECONDS, GetJob, JobProgress, JobStatus
 from dualgap.protocol.records import Job
 from dualgap.protocol.transitions import find_job, start_job
@@ -156,11 +157,7 @@ class JobQueue:
             if job.is_validating:
                 active.slot.is_starting = False
                 return await validate_candidate(self._term, job)
-            active.runner = await create_job_runner(self._term, job, self._admission)
-            try:
-                await active.runner.run_job()
-            finally:
-                active.runner = None
+            await self._run_rounds(active, job)
         except DualgapError as error:
             if self._term.is_error_transient(error):
                 active.slot.is_starting = False
@@ -173,6 +170,18 @@ class JobQueue:
             # Otherwise the job would stop every leader in turn.
             logger.exception("job_crashed job=%s", job.options.job_id)
             await self._fail_job(job, f"internal error: {error!r}")
+
+    async def _run_rounds(self, active: _ActiveJob, job: Job) -> None:
+        try:
+            active.runner = await create_job_runner(self._term, job, self._admission)
+            try:
+                await active.runner.run_job()
+            finally:
+                active.runner = None
+        except (NotCertifiedError, MissingBlobError) as error:
+            is_final = not self._term.is_error_transient(error)
+            if not (is_final and await discard_lost_state(self._term, job.options.job_id)):
+                raise
 
     def _list_started_ids(self) -> list[str]:
         """Return the admitted jobs whose committed state is still that of their submission."""

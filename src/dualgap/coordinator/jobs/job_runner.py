@@ -13,8 +13,10 @@ from dualgap.coordinator.jobs.attempt_runner import AttemptRunner
 from dualgap.coordinator.jobs.cold_restart import can_restart_cold, restart_job_cold
 from dualgap.coordinator.jobs.job_admission import JobAdmission, estimate_demand
 from dualgap.coordinator.jobs.job_planning import recompute_job_sums, restart_job
+from dualgap.coordinator.jobs.old_versions import FULL_DISK_TIMEOUT, release_old_versions
 from dualgap.coordinator.jobs.shard_pool import ShardPool
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
+from dualgap.coordinator.state.root_writer import WriteLease
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError, NotCertifiedError, UnavailableError
 from dualgap.protocol import transitions
@@ -134,8 +136,8 @@ class JobRunner:
                 await self._wait_for_turn()
                 timer = PhaseTimer(self._term.context.get_monotonic_time)
                 try:
-                    with self._term.writer.hold_write_sequence() as write_sequence:
-                        await self._run_round(write_sequence, timer)
+                    with contextlib.closing(WriteLease(self._term.writer)) as lease:
+                        await self._run_round(lease, timer)
                     retry_seconds = 0.0
                     seconds = max(MIN_OVERDUE_SECONDS, 2 * self._timing.get_round_seconds())
                     self.overdue_time = self._term.membership.time + seconds
@@ -150,6 +152,9 @@ class JobRunner:
                     self._timing.record_aborted_round(timer.get_elapsed_seconds())
                     retry_seconds = min(MAX_RETRY_SECONDS, retry_seconds + MIN_RETRY_SECONDS)
                     await asyncio.sleep(retry_seconds)
+                if self.workers.get_full_disk_seconds() > FULL_DISK_TIMEOUT:
+                    with contextlib.suppress(UnavailableError):
+                        await release_old_versions(self._term)
         finally:
             self.workers.close()
             history = self._term.worker_history
@@ -181,7 +186,7 @@ class JobRunner:
             return await run_blocking(function, *arguments)
         return function(*arguments)
 
-    async def _run_round(self, write_sequence: int, timer: PhaseTimer) -> None:
+    async def _run_round(self, lease: WriteLease, timer: PhaseTimer) -> None:
         """Run one attempt, which also evaluates its base. Commit it, or end the job at the base."""
         base, evaluation = self.workers.manifest, self._evaluation
         parameters = await self._run_algebra(
@@ -191,70 +196,68 @@ class JobRunner:
         attempt = None
         # A pass without steps takes half as long, and its update would be discarded.
         if base.solver.is_model and (is_last or self._expects_certificate(base)):
-            await self._evaluate_head(write_sequence, parameters)
+            await self._evaluate_head(lease, parameters)
         if not (is_last or self._is_head_accurate()):
             phase: Phase = "statistics" if parameters.is_statistics else "pass"
-            attempt = await self._run_phase(
-                phase, write_sequence, parameters, base.pending_block_ids
-            )
+            attempt = await self._run_phase(phase, lease, parameters, base.pending_block_ids)
             if base.solver.is_model and evaluation.is_probably_certified():
-                await self._evaluate_head(write_sequence, parameters)
+                await self._evaluate_head(lease, parameters)
             elif base.solver.is_model and (
                 self.job.unevaluated_model_count >= MAX_UNEVALUATED_MODEL_COUNT
             ):
                 with contextlib.suppress(UnavailableError):  # The pass is still committed.
-                    await self._evaluate_head(write_sequence, parameters)
+                    await self._evaluate_head(lease, parameters)
         timer.end_phase("workers")
         timer.split_phase("workers", "assign", attempt.wait_seconds if attempt else 0.0)
         bounds = evaluation.compute_bounds()
         if reason := evaluation.find_failure_reason():
             await self._fail_job(bounds, reason)
         elif certificate := self._find_certificate():
-            await self._certify_head(certificate, write_sequence)
+            await self._certify_head(certificate, lease)
         elif self._is_head_accurate():
             if is_last and base.step is not None and base.step.kind == StepKind.CALIBRATE:
                 return await self._fail_job(None)
             decision = calibrate_intercept(self._problem, base.solver, evaluation.row_sums.tolist())
             # Readers must not take the base for a certified model, so it gets no gap.
             manifest = self._create_manifest(decision)
-            await self._commit_round(None, manifest, None, write_sequence, timer)
+            await self._commit_round(None, manifest, None, lease, timer)
         elif attempt is None:
             await self._fail_job(bounds)
         else:
-            await self._commit_attempt(attempt, parameters, write_sequence, timer)
+            await self._commit_attempt(attempt, parameters, lease, timer)
 
     async def _commit_attempt(
-        self, attempt: Attempt, parameters: StepParameters, write_sequence: int, timer: PhaseTimer
+        self, attempt: Attempt, parameters: StepParameters, lease: WriteLease, timer: PhaseTimer
     ) -> None:
         """The commit also ends the job if the attempt's duals certify its base."""
         evaluation = self._evaluation
         try:
-            manifest = await self._aggregate_updates(attempt, write_sequence, timer)
+            manifest = await self._aggregate_updates(attempt, timer)
         except StalledJobError as error:
             if can_restart_cold(self.job, self._problem, self.workers.manifest.round):
                 raise
-            await self._evaluate_head(write_sequence, parameters)
-            return await self._end_stalled_job(str(error), write_sequence)
+            await self._evaluate_head(lease, parameters)
+            return await self._end_stalled_job(str(error), lease)
         if parameters.probes and is_next_dual_promising(self._problem, manifest.solver):
             with contextlib.suppress(UnavailableError):  # The pass is still committed.
-                await self._evaluate_head(write_sequence, parameters)
+                await self._evaluate_head(lease, parameters)
             timer.end_phase("workers")
         bounds = evaluation.compute_bounds()
         if certificate := self._find_certificate():
-            return await self._certify_head(certificate, write_sequence)
+            return await self._certify_head(certificate, lease)
         gap = math.inf
         if parameters.probes and bounds:
             next_dual = evaluation.bound_next_dual(manifest.solver, attempt.included.values())
             gain = estimate_calibration_gain(self._problem, evaluation.row_sums.tolist())
             certificate, gap = self._find_certificate(next_dual), bounds.primal - gain - next_dual
         bounds = None if self._is_head_accurate() else bounds
-        await self._commit_round(attempt, manifest, bounds, write_sequence, timer, certificate)
+        await self._commit_round(attempt, manifest, bounds, lease, timer, certificate)
         self._base_gap = gap
         self._timing.record_round(sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"])
 
-    async def _end_stalled_job(self, reason: str, write_sequence: int) -> None:
+    async def _end_stalled_job(self, reason: str, lease: WriteLease) -> None:
         if certificate := self._find_certificate():
-            return await self._certify_head(certificate, write_sequence)
+            return await self._certify_head(certificate, lease)
         bounds = None if self._is_head_accurate() else self._evaluation.compute_bounds()
         await self._fail_job(bounds, reason)
 
@@ -266,13 +269,11 @@ class JobRunner:
     async def _run_phase(
         self,
         phase: Phase,
-        write_sequence: int,
+        lease: WriteLease,
         parameters: StepParameters,
         block_ids: Collection[int] | None,
     ) -> Attempt:
-        attempt = await self._attempts.run_phase(
-            phase, self.job.head, write_sequence, parameters, block_ids
-        )
+        attempt = await self._attempts.run_phase(phase, self.job.head, lease, parameters, block_ids)
         if phase != "statistics":
             for result in attempt.included.values():
                 self._evaluation.add_report(result, phase == "pass")
@@ -295,13 +296,11 @@ class JobRunner:
         gap = transitions.compute_gap(bounds, self.job.get_dual_bound_version())
         return gap <= self._problem.target_gap or self._find_certificate() is not None
 
-    async def _evaluate_head(self, write_sequence: int, parameters: StepParameters) -> None:
+    async def _evaluate_head(self, lease: WriteLease, parameters: StepParameters) -> None:
         while block_ids := self._evaluation.get_missing_blocks():
-            await self._run_phase("evaluation", write_sequence, parameters, block_ids)
+            await self._run_phase("evaluation", lease, parameters, block_ids)
 
-    async def _aggregate_updates(
-        self, attempt: Attempt, write_sequence: int, timer: PhaseTimer
-    ) -> Manifest:
+    async def _aggregate_updates(self, attempt: Attempt, timer: PhaseTimer) -> Manifest:
         """Have the shards apply the included updates durably, and return the next manifest."""
         base = self.workers.manifest
         attempt_id, parameters = attempt.request.attempt_id, attempt.request.parameters
@@ -346,7 +345,7 @@ class JobRunner:
                 attempt_id,
                 shard,
                 decision.step,
-                write_sequence,
+                attempt.request.write_sequence,
                 timeout,
                 select_features(decision.state, shard),
             ),
@@ -390,7 +389,7 @@ class JobRunner:
         attempt: Attempt | None,
         manifest: Manifest,
         base_bounds: Bounds | None,
-        write_sequence: int,
+        lease: WriteLease,
         timer: PhaseTimer,
         certificate: Certificate | None = None,
     ) -> None:
@@ -443,6 +442,7 @@ class JobRunner:
                 return root
             return self._finish_certified_job(root, head, version, certificate.bounds)
 
+        write_sequence = lease.hold_write_sequence()
         root = await self._term.writer.commit_change(add_round, write_sequence, records, True)
         self.workers.record_commit(manifest)
         if certificate:
@@ -472,7 +472,7 @@ class JobRunner:
             map(EncodedRecord.create, (manifest, create_weight_index(self._plan, manifest)))
         )
 
-    async def _certify_head(self, certificate: Certificate, write_sequence: int) -> None:
+    async def _certify_head(self, certificate: Certificate, lease: WriteLease) -> None:
         """End the job at the head, whose calibration replaces its version."""
         head, records = self.job.head, []
         version = self.job.recent_rounds[-1].version
@@ -486,6 +486,7 @@ class JobRunner:
             root = self._record_evaluation(root, None, publishes_head=False)
             return self._finish_certified_job(root, head, version, certificate.bounds)
 
+        write_sequence = lease.hold_write_sequence()
         root = await self._term.writer.commit_change(end_job, write_sequence, records, True)
         await self._read_finished_job(root)
 

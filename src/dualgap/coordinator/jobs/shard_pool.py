@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import MemoryFullError, NotCertifiedError, UnavailableError
+from dualgap.errors import NODE_FAULT_TYPES, MemoryFullError, NotCertifiedError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId, NodeIdentity
 from dualgap.runtime.concurrency import await_with_check, gather_results
 from dualgap.runtime.tasks import TaskSet
@@ -96,6 +96,8 @@ class ShardPool:
         self._earlier_calls: list[RequestFactory[Any]] = []
         self._call_seconds = np.zeros(problem.shard_count)
         self._slow_servers: list[NodeIdentity] = []
+        # The time until which this job avoids each server that has returned an error to it.
+        self._exclusion_end_times: dict[str, float] = {}
         # The servers that were cut off when they got shards, because the job needs their memory.
         self._required_ids: set[str] = set()
         # The last attempt with a step and its result, and what the references follow from.
@@ -138,11 +140,19 @@ class ShardPool:
         if not all(map(self._is_live, self._servers)):
             self._place_shards()
 
-    def suspend_server(self, address: str, reason: str) -> None:
+    def suspend_server(self, address: str, reason: str, is_server_fault: bool = True) -> None:
+        """Without is_server_fault, other jobs keep their shards on the server."""
+        membership = self._term.membership
+        seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
         for node_id in {item.node_id: item for item in self._servers if item.address == address}:
-            logger.warning("server_suspended server=%s reason=%r", node_id, reason)
-            seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
-            self._term.membership.suspend_node(node_id, seconds)
+            if is_server_fault:
+                logger.warning("server_suspended server=%s reason=%r", node_id, reason)
+                membership.suspend_node(node_id, seconds)
+            else:
+                logger.warning(
+                    "server_excluded job=%s server=%s reason=%r", self._slot.job_id, node_id, reason
+                )
+                self._exclusion_end_times[node_id] = membership.time + seconds
 
     def record_step(self, attempt_id: AttemptId, shards: Sequence[StoredShard]) -> None:
         self._last_step = attempt_id, tuple(shard.parts for shard in shards)
@@ -215,7 +225,8 @@ class ShardPool:
             return await await_with_check(call, require_live_nodes, self._term.get_tick_seconds())
         except UnavailableError as error:
             if node is server:
-                self.suspend_server(server.address, str(error))
+                is_fault = isinstance(error, NODE_FAULT_TYPES) or not self._is_live(server)
+                self.suspend_server(server.address, str(error), is_fault)
             raise
 
     def _is_live(self, node: NodeIdentity) -> bool:
@@ -232,6 +243,14 @@ class ShardPool:
         shortage_time, self._shortage_time = min(self._shortage_time, membership.time), math.inf
         if not (available := membership.list_available_nodes("server")):
             raise UnavailableError("no server is available")
+        end_times = self._exclusion_end_times
+        preferred = {
+            key: item for key, item in available.items() if end_times.get(key, 0) <= membership.time
+        }
+        if 2 * len(preferred) < len(available):  # The fault was not that of the excluded servers.
+            end_times.clear()
+        elif not find_shard_shortage(self._problem, preferred.values()):
+            return preferred
         if not find_shard_shortage(self._problem, available.values()):
             return available
         # The job needs the memory of the suspended servers too.

@@ -11,6 +11,7 @@ from dualgap.coordinator.state.node_registry import RESTART_SECONDS
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import (
     CallTimeoutError,
+    DiskFullError,
     DualgapError,
     MemoryFullError,
     MissingBlobError,
@@ -104,6 +105,9 @@ class WorkerPool:
         # of _worker_errors. A worker with too many gets no blocks until the next commit.
         self._job_errors, self._worker_errors = Counter[str](), Counter[str]()
         self._failed_workers: dict[NodeIdentity, str] = {}
+        # The first and the last write that full servers refused, since a round without any.
+        self._full_disk_times: tuple[float, float] | None = None
+        self._commit_time = -math.inf
         self._admit_workers()
 
     def close(self) -> None:
@@ -129,6 +133,9 @@ class WorkerPool:
     def record_commit(self, manifest: Manifest) -> None:
         self.manifest, self.last_error = manifest, None
         self.group_index = GroupIndex(manifest.groups)
+        if self._full_disk_times and self._full_disk_times[1] <= self._commit_time:
+            self._full_disk_times = None
+        self._commit_time = self._term.membership.time
         self._job_errors.clear()
         self._worker_errors.clear()
         self._failed_workers.clear()
@@ -143,6 +150,11 @@ class WorkerPool:
         are_all_full = self.workers and self._loader.full_workers.keys() >= self.workers.keys()
         return bool(are_all_full) and self.scheduler.count_unowned_blocks() > 0
 
+    def get_full_disk_seconds(self) -> float:
+        """Return for how long full servers have refused a write of every round."""
+        first_time, last_time = self._full_disk_times or (0.0, 0.0)
+        return last_time - first_time
+
     def record_success(self, worker_id: str) -> None:
         del self._consecutive_errors[worker_id]
         self._missed_times.pop(worker_id, None)
@@ -151,6 +163,10 @@ class WorkerPool:
         """Note a failed call. update_workers evicts the worker, or fails the job."""
         self.last_error = f"{node_id}: {error}"
         self._consecutive_errors[node_id] += is_own_fault
+        if isinstance(error, DiskFullError):
+            time = self._term.membership.time
+            first_time, _ = self._full_disk_times or (time, time)
+            self._full_disk_times = first_time, time
         if node_id in self.workers and not isinstance(error, CallTimeoutError):
             self._tasks.start_task(self._probe_worker(node_id))
         if self._term.is_error_transient(error):

@@ -133,7 +133,7 @@ class StateReader:
         if digest in list_references(root) and await self._has_all_servers(server_set, root):
             raise LostRecordError(
                 f"the weights of version {version.version} of model {version.model!r} are lost: "
-                "restore the servers' disks, load the model again, or train it without --warm-start"
+                "restore the servers' disks, or load or train the model again"
             )
 
     async def _has_weights(self, server_set: ServerSet, digest: Digest) -> bool:

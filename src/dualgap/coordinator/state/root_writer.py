@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import copy
-from collections.abc import Callable, Iterator, Sequence
+import math
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -50,6 +51,33 @@ class _Change:
         return self.transition(root)
 
 
+class WriteLease:
+    """Protects the blobs of an operation that may wait for an unlimited time, until close.
+
+    Operations that begin between the same two commits share a write sequence, so a wait that held
+    one would retain the blobs of the others too.
+    """
+
+    def __init__(self, writer: "RootWriter") -> None:
+        self._writer = writer
+        self._write_sequence: int | None = None
+
+    def hold_write_sequence(self) -> int:
+        """The first call issues it. Raises ExpiredWriteSequenceError if a wait outlasted it."""
+        if self._write_sequence is not None:
+            validate_write_sequence(self._writer.root, self._write_sequence)
+        self._write_sequence = self._writer.renew_import_lease(self, self._write_sequence, math.inf)
+        return self._write_sequence
+
+    def start_expiry(self) -> None:
+        """Precedes a wait. Without hold_write_sequence, the lease expires like an import's."""
+        if self._write_sequence is not None:
+            self._writer.renew_import_lease(self, self._write_sequence)
+
+    def close(self) -> None:
+        self._writer.release_import_lease(self)
+
+
 class RootWriter:
     """root and pointer are the last state that this leader read or committed.
 
@@ -75,21 +103,17 @@ class RootWriter:
         self._blobs = blobs
         self._lock = asyncio.Lock()
         self._batch: list[_Change] = []
-        self._held_write_sequences: list[int] = []
-        self._import_leases: dict[str, tuple[int, float]] = {}
+        # The write sequence and the expiry time of each import and of each WriteLease.
+        self._leases: dict[Hashable, tuple[int, float]] = {}
 
     @contextlib.contextmanager
     def hold_write_sequence(self) -> Iterator[int]:
-        """Yield the write sequence for new blobs, and keep the GC watermark from passing it."""
-        write_sequence = self._issue_write_sequence()
-        self._held_write_sequences.append(write_sequence)
-        try:
-            yield write_sequence
-        finally:
-            self._held_write_sequences.remove(write_sequence)
+        """Yield the write sequence for new blobs, and keep it protected."""
+        with contextlib.closing(WriteLease(self)) as lease:
+            yield lease.hold_write_sequence()
 
     def renew_import_lease(
-        self, lease_id: str, write_sequence: int | None, seconds: float | None = None
+        self, lease_id: Hashable, write_sequence: int | None, seconds: float | None = None
     ) -> int:
         """Hold write_sequence for an import, or a new write sequence if it has expired or was never
         issued.
@@ -102,11 +126,11 @@ class RootWriter:
         ):
             write_sequence = self._issue_write_sequence()
         expiry_time = get_loop_time() + (seconds or IMPORT_LEASE_SECONDS)
-        self._import_leases[lease_id] = (write_sequence, expiry_time)
+        self._leases[lease_id] = (write_sequence, expiry_time)
         return write_sequence
 
-    def release_import_lease(self, lease_id: str) -> None:
-        self._import_leases.pop(lease_id, None)
+    def release_import_lease(self, lease_id: Hashable) -> None:
+        self._leases.pop(lease_id, None)
 
     async def confirm_root(self, committed: Root) -> None:
         """Return once root is at least as new as committed, the result of a linearizable read.
@@ -121,17 +145,18 @@ class RootWriter:
         self._require_leadership()
 
     async def advance_gc_watermark(self, limit: int) -> None:
-        """Commit the largest GC watermark up to limit that no open attempt prevents.
+        """Commit the largest GC watermark up to limit.
 
-        The write sequences of open imports stay protected. A limit below the GC watermark, as in a
-        new leader's grace period, changes nothing.
+        It passes the leased write sequences, which stay protected, so no operation delays the
+        collection of another's blobs. A limit below the GC watermark, as in a new leader's grace
+        period, changes nothing.
         """
 
         def set_gc_watermark(root: Root) -> Root:
             now = get_loop_time()
-            leases = {key: lease for key, lease in self._import_leases.items() if lease[1] > now}
-            self._import_leases = leases
-            gc_watermark = min(limit, root.sequence + 1, *self._held_write_sequences)
+            leases = {key: lease for key, lease in self._leases.items() if lease[1] > now}
+            self._leases = leases
+            gc_watermark = min(limit, root.sequence + 1)
             write_sequences = {
                 write_sequence
                 for write_sequence, _ in leases.values()
