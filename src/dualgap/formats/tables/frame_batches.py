@@ -8,6 +8,7 @@ import functools
 import itertools
 import json
 from collections.abc import Callable, Collection, Mapping
+from datetime import datetime
 from enum import Enum
 from typing import Any
 
@@ -32,6 +33,7 @@ from dualgap.formats.tables.frame_columns import (
     list_frame_columns,
 )
 from dualgap.formats.tables.python_cells import (
+    TEXT_CELL_TYPES,
     encode_cell,
     is_list_cell,
     is_missing_cell,
@@ -44,7 +46,7 @@ from dualgap.schema.specification import FeatureSpecification, list_struct_field
 
 COLUMN_ERRORS_KEY = b"dualgap:column_errors"
 # No cell of these types is wrapped, or missing without being None.
-PLAIN_TYPES = frozenset([type(None), dict, list, tuple, np.ndarray, str, int])
+PLAIN_TYPES = frozenset([type(None), dict, list, tuple, np.ndarray, str, int, datetime])
 
 
 def read_frame(table: Any, get_specification: Callable[[], FeatureSpecification]) -> Any:
@@ -188,14 +190,16 @@ class _Converter:
 
     def _choose_container(self, cells: list[Any], name: str, depth: int, has_mapping: bool) -> str:
         """A mapping is a struct or a map, and pairs are a map or a list. A stored type decides."""
-        present = [cell for cell in cells if cell is not None and not isinstance(cell, str | bytes)]
+        present = [
+            cell for cell in cells if cell is not None and not isinstance(cell, TEXT_CELL_TYPES)
+        ]
         if not has_mapping and any(list_map_entries(cell) is None for cell in present):
             return "list"
         if stored := self._find_stored_container(name, depth):
             return stored if has_mapping or stored == "map" else "list"
         if not has_mapping:
             return "map" if any(map(len, present)) else "list"
-        is_struct = all(isinstance(cell, Mapping) for cell in present) and all(
+        is_struct = all(issubclass(item, Mapping) for item in set(map(type, present))) and all(
             isinstance(key, str) for key in set(itertools.chain.from_iterable(present))
         )
         return "struct" if is_struct else "map"
@@ -216,7 +220,8 @@ class _Converter:
 def _split_fields(cells: list[Any], name: str) -> dict[str, list[Any]]:
     """Keys that have one normalized name are one field."""
     structs: list[Any] = [{} if cell is None else cell for cell in cells]
-    _require_container(structs, name, "struct", lambda cell: isinstance(cell, Mapping))
+    if not {dict}.issuperset(map(type, structs)):
+        _require_container(structs, name, "struct", lambda cell: isinstance(cell, Mapping))
     keys = dict.fromkeys(itertools.chain.from_iterable(structs))
     validate_column_count(len(keys))
     fields: dict[str, list[Any]] = {}
@@ -237,7 +242,7 @@ def _list_items(cells: list[Any], name: str, container: str) -> list[Any]:
     if container == "map":
         _require_container(items, name, container, lambda cell: list_map_entries(cell) is not None)
         return list(map(list_map_entries, items))
-    if not {list, tuple}.issuperset(map(type, items)):
+    if not {list, tuple, np.ndarray}.issuperset(map(type, items)):
         _require_container(items, name, container, lambda cell: is_list_cell(cell, False))
     return items
 

@@ -57,8 +57,8 @@ class ModelColumns:
     def find_row_fields(self, keys: Iterable[Any]) -> dict[str, FieldKey]:
         """Return the key of each used column that is present."""
         index = _index_keys(keys)
-        fields = {name: self._find_field(index, name, name) for name in self._used_names}
         unknown = self._list_unknown_keys(index, "")
+        fields = {name: self._find_field(index, unknown, name, name) for name in self._used_names}
         if unknown and not any(map(fields.get, self._features)):
             raise InvalidInputError(_describe_absent_key(min(self._features), unknown[0]))
         return {name: field for name, field in fields.items() if field}
@@ -109,14 +109,18 @@ class ModelColumns:
                 f"object is ambiguous; pass the map as JSON text, or each field as a column such "
                 f"as {name!r}, or train on a new dataset"
             )
-        return self._find_field(_index_keys(keys), name, path)
+        index = _index_keys(keys)
+        return self._find_field(index, self._list_unknown_keys(index, f"{parent}."), name, path)
 
-    def _find_field(self, index: KeyIndex, name: str, path: str) -> FieldKey | None:
+    def _find_field(
+        self, index: KeyIndex, unknown_keys: list[str], name: str, path: str
+    ) -> FieldKey | None:
         field = self._match_key(index, name, path)
         if not field or self.is_in_column(name, field.path):
             if not field and name not in self._omissible_names:
                 raise InvalidInputError(f"table has 0 columns named {name!r}; expected 1")
-            self.refuse_misspellings(index, name, path)
+            if unknown_keys:
+                self.refuse_misspellings(unknown_keys, name, path)
         return field
 
     def _match_key(self, index: KeyIndex, name: str, path: str) -> FieldKey | None:
@@ -152,6 +156,7 @@ def _get_parent_name(name: str, path: str) -> str:
     return name[: -len(path) - 1]
 
 
+@functools.lru_cache(maxsize=256)
 def _remove_punctuation(name: str) -> str:
     return "".join(filter(str.isalnum, name))
 

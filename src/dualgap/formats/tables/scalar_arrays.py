@@ -88,10 +88,11 @@ def _encode_integers(cells: list[Any], name: str, scalar_type: str) -> list[int 
 
 def _convert_timestamps(cells: list[Any], name: str) -> Any:
     """Arrow would convert all cells to the type of the first one, and drop nanoseconds."""
+    types = set(map(type, cells)) - {type(None)}
     present = [cell for cell in cells if cell is not None]
     if (
-        all(type(cell) is date for cell in present)
-        or all(type(cell) is time and not cell.tzinfo for cell in present)
+        types in ({date}, {datetime})
+        or (types == {time} and not any(cell.tzinfo for cell in present))
         or all(isinstance(c, datetime) and not getattr(c, "nanosecond", 0) for c in present)
     ):
         return pa.array(cells)
