@@ -53,7 +53,7 @@ final class RowFlattener {
     Object selectField(Map<?, ?> struct, Map<String, List<Object>> keys, String name, String path, String type, int mapIndex) {
         String prefix = name.substring(0, name.length() - path.length());
         String key = listPrefixes(path).filter(keys::containsKey).findFirst().orElse(null);
-        if (key == null || (!key.equals(path) && knownNames.contains(prefix + key))) refuseMisspellings(struct, prefix, path);
+        if (key == null || (!key.equals(path) && isColumn(prefix + key))) refuseMisspellings(struct, prefix, path);
         if (key == null) return null;
         if (keys.get(key).size() > 1) throw new IllegalArgumentException("several keys are named " + prefix + key);
         return selectCell(struct.get(keys.get(key).get(0)), name, path.substring(Math.min(path.length(), key.length() + 1)), type, mapIndex);
@@ -78,7 +78,7 @@ final class RowFlattener {
             return selectField(map, indexKeys(map), name, path, type, mapIndex);
         }
         if (path.isEmpty()) return cell;
-        if (knownNames.contains(parent)) return null;
+        if (isColumn(parent)) return null;
         throw new IllegalArgumentException("column " + parent + " has " + cell + ", which has no field " + path);
     }
 
@@ -89,6 +89,9 @@ final class RowFlattener {
         if (hasField(cell.values(), parent)) throw new IllegalArgumentException("column " + parent + " has field names as keys at two levels");
         return false;
     }
+
+    /** A feature without a type may have been the placeholder of a struct. */
+    boolean isColumn(String name) { return featureNames.contains(name) ? columnTypes.containsKey(name) : knownNames.contains(name); }
 
     boolean hasField(Object cell, String parent) {
         if (cell instanceof Collection<?> cells) return cells.stream().anyMatch(element -> hasField(element, parent));

@@ -126,6 +126,25 @@ def test_list_of_whole_floats_needs_a_role(floats):
         assert import_columns(floats, stored=stored) == stored
 
 
+@pytest.mark.parametrize("floats", [[10.0], [[10.0]]])
+def test_whole_floats_need_a_role_after_a_file_without_values(floats):
+    stored = import_columns(pa.nulls(1, pa.float64()))
+    with pytest.raises(InvalidInputError, match="floating-point type but only whole numbers"):
+        import_columns(floats, stored=stored)
+    assert import_columns(floats, stored=stored, numeric_columns="a").hashing.numeric_columns
+
+
+def test_empty_text_column_does_not_make_a_struct_accept_text():
+    stored = import_columns(STRUCTS, feature_columns=("a", "b"))
+    path = write_file(Path("rows.csv"), "label,a,b\n1,,x\n")
+    options = ReadOptions(feature_columns=("a", "b"), dataset_specification=stored)
+    later = describe_file(path, str(path), options).specification
+    model = create_index_model(merge_specifications([("first", stored), ("later", later)]))
+    assert predict_row({"a": {"os": "ios"}}, model) != model.intercept
+    with pytest.raises(InvalidInputError, match="its type is struct"):
+        predict_row({"a": "ios"}, model)
+
+
 @pytest.mark.parametrize("create_type", [pa.list_, lambda item: pa.map_(pa.string(), item)])
 def test_stored_integers_accept_whole_floats(create_type):
     cells = [[7]] if create_type is pa.list_ else [{"k": 7}]

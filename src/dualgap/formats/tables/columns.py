@@ -151,7 +151,10 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
             "columns in --categorical-columns"
         )
     stored = request.known_specification.hashing
-    added = [name for name in inferred if not (stored and name in stored.categorical_columns)]
+    settled = set(stored.categorical_columns if stored else ())
+    if hashing.version >= FIRST_TYPED_VERSION:  # A column without a type has had no value.
+        settled.intersection_update(request.known_specification.get_column_types())
+    added = [name for name in inferred if name not in settled]
     if names := [name for name in added if kinds[name] == "whole_float"]:
         raise InvalidInputError(
             "these columns have a floating-point type but only whole numbers, as pandas stores "

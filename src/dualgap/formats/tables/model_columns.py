@@ -87,8 +87,13 @@ class ModelColumns:
             raise InvalidInputError(_describe_absent_key(name, unknown[0]))
 
     def is_in_column(self, name: str, path: str) -> bool:
-        """Return whether the cell that would have the field path is itself a known column."""
-        return bool(path) and _get_parent_name(name, path) in self._known_names
+        """Return whether the cell that would have the field path is itself a column.
+
+        A feature without a type is none, because it may have been the struct's placeholder.
+        """
+        parent = _get_parent_name(name, path)
+        is_column = parent in (self._types if parent in self._features else self._known_names)
+        return bool(path) and is_column
 
     def is_map(self, cell: Mapping[Any, Any], name: str, path: str, map_index: int) -> bool:
         """Return whether cell is the map number map_index of the column's type, and no struct."""
