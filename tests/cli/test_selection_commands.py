@@ -87,6 +87,22 @@ def test_invalid_selection_has_status_2(run_on_logs, options, message):
         assert message in run_on_logs(f"{command} --dataset NAME --model NAME {options}", 2).stderr
 
 
+def test_empty_group_column_is_refused(run_on_logs):
+    run_on_logs("train --dataset NAME --model NAME")
+    for source in ("--dataset NAME", "logs.csv"):
+        assert (
+            "'' for --group-by"
+            in run_on_logs(f"evaluate {source} --model NAME --group-by=", 2).stderr
+        )
+
+
+@pytest.mark.parametrize("source", ["--dataset NAME", "logs.csv --ignore-columns sale"])
+def test_train_names_a_value_without_rows(run_on_logs, caplog, source):
+    result = run_on_logs(f"train {source} --model NAME --where market=de,lu --json")
+    assert result.fields["unmatched_values"] == {"market": ["lu"]}
+    assert "--where market=lu" in caplog.text
+
+
 def test_selection_over_http(run_on_logs, shared_cluster, shared_client, unique_name):
     def post_job(where):
         fields = {"model": unique_name, "dataset": unique_name, "label_column": "sale"}

@@ -26,7 +26,8 @@ from tests.formats.comparison import create_model, encode_model, read_file, writ
 
 
 def compute_metric_sums(model, rows):
-    return sum_checked_metrics(model, (model.compute_margins(rows), rows.labels, rows.weights), 1.0)
+    columns = model.compute_margins(rows), rows.labels, rows.weights
+    return sum_checked_metrics(model, columns, 1.0)[0]
 
 
 def compute_metrics(model, rows):

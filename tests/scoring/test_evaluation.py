@@ -24,7 +24,8 @@ from tests.formats.comparison import create_model
 
 
 def compute_metric_sums(model, rows):
-    return sum_checked_metrics(model, (model.compute_margins(rows), rows.labels, rows.weights), 1.0)
+    columns = model.compute_margins(rows), rows.labels, rows.weights
+    return sum_checked_metrics(model, columns, 1.0)[0]
 
 
 @pytest.mark.parametrize("sampling_rate", [1, 0.1])

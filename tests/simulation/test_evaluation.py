@@ -38,7 +38,7 @@ def test_shares_move_within_two_deadlines(monkeypatch, apply_fault, has_one_spli
         workers = [node for node in status.nodes if node.role == "worker"]
         cluster.bus.send_observers.append(fail_first_workers)
         start_time = get_loop_time()
-        result = await dataset_evaluation.evaluate_dataset(
+        result, _ = await dataset_evaluation.evaluate_dataset(
             blobs, workers, version, "window", dataset, 1.0
         )
         assert get_loop_time() - start_time < 2 * version.round_deadline_seconds + 0.5

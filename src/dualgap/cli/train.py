@@ -164,6 +164,7 @@ def describe_result(job: Job, import_seconds: float, output: Path | None) -> dic
         "bytes_sent": fields["bytes_sent"],
         "output": None if output is None else str(output),
         **({"candidates": fields["candidates"]} if job.candidates else {}),
+        **({"unmatched_values": job.unmatched_values} if job.unmatched_values else {}),
     }
 
 

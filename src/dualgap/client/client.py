@@ -30,7 +30,9 @@ from dualgap.client.jobs import (
     add_condition_columns,
     create_job_options,
     get_certified_version,
+    refuse_sampled_extra_label,
     select_extra_label,
+    warn_of_unmatched_values,
 )
 from dualgap.client.session.connection import Connection
 from dualgap.client.session.loop_thread import LoopThread
@@ -318,11 +320,13 @@ class Client:
         if not files:
             self._run_coroutine(wait_for_row_identities(self._connection, options.datasets))
             self._run_coroutine(warn_of_absent_columns(self._connection, options))
-            return self._send_write(api.SubmitJob(options, attach))
+            return warn_of_unmatched_values(self._send_write(api.SubmitJob(options, attach)))
         read_options = add_condition_columns(
             self._add_job_specification(read_options, options), options
         )
         read_options, options = select_extra_label(read_options, options)
+        if not options.datasets:
+            refuse_sampled_extra_label(read_options, negative_sampling_rate)
         files, previous_partitions = list_locations(files), tuple[Partition, ...]()
         if options.warm_start:
             with suppress(NotFoundError):
@@ -330,7 +334,7 @@ class Client:
         local_files = LocalFiles(read_options)
         try:
             self._run_coroutine(local_files.describe_files(files))
-            return self._run_coroutine(
+            job = self._run_coroutine(
                 submit_with_sources(
                     self._connection,
                     options,
@@ -341,6 +345,7 @@ class Client:
                     previous_partitions,
                 )
             )
+            return warn_of_unmatched_values(job)
         finally:
             self._run_coroutine(local_files.close())
 

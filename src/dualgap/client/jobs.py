@@ -11,6 +11,7 @@ from dualgap.errors import InvalidInputError, NotCertifiedError
 from dualgap.model.losses import LOSS_PROPERTIES
 from dualgap.protocol.records import Job, JobOptions, Version
 from dualgap.protocol.validation import parse_options
+from dualgap.rows.value_matches import report_unmatched_values
 from dualgap.schema.specification import ReadOptions
 
 MIN_RELATIVE_GAP, SUGGESTED_RELATIVE_GAP = 1e-6, 1e-4
@@ -49,6 +50,24 @@ def select_extra_label(
         read_options = msgspec.structs.replace(read_options, label_column=None)
         options = msgspec.structs.replace(options, label_column=options.label_column or name)
     return read_options, options
+
+
+def refuse_sampled_extra_label(read_options: ReadOptions, negative_sampling_rate: float) -> None:
+    """Files that are read like the model of an extra label would be corrected by that label."""
+    stored = read_options.dataset_specification
+    if not (stored and stored.stated_roles) or negative_sampling_rate == 1:
+        return
+    if (name := stored.get_label_column()) in stored.stated_roles.extra_label_columns:
+        raise InvalidInputError(
+            f"--negative-sampling-rate describes the first label, but the model has the extra "
+            f"label {name!r}; import the files with --extra-label-columns, and train with --dataset"
+        )
+
+
+def warn_of_unmatched_values(job: Job) -> Job:
+    """Return job."""
+    report_unmatched_values(job.unmatched_values or {})
+    return job
 
 
 def get_certified_version(job: Job) -> Version:

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.client.datasets.submissions import submit_with_sources
-from dualgap.client.jobs import add_condition_columns
+from dualgap.client.jobs import add_condition_columns, warn_of_unmatched_values
 from dualgap.client.session.connection import Connection
 from dualgap.client.session.loop_thread import LoopThread
 from dualgap.client.temporary_cluster import await_with_nodes
@@ -51,9 +51,10 @@ def start_temporary_job(
     async def submit_job(connection: Connection) -> None:
         try:
             listing = files.create_listing(connection.blobs)
-            await submit_with_sources(
+            job = await submit_with_sources(
                 connection, options, listing, sampling_rate, read_options.max_invalid_rows
             )
+            warn_of_unmatched_values(job)
         finally:
             await connection.network.close()
 

@@ -275,6 +275,7 @@ class Operations:
                 datasets=held_datasets,
                 partition_digests=partition_digests,
                 snapshots=tuple(item.snapshot for item in datasets.values() if item.snapshot),
+                unmatched_values=selected.unmatched_values or msgspec.UNSET,
             )
             self._term.submission_times[options.job_id] = start_time
             await self._commit_request(

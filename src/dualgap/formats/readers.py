@@ -13,12 +13,13 @@ from dualgap.files.listing import translate_errors, walk_files
 from dualgap.files.locations import AnyLocation, Location, RemotePath, parse_location
 from dualgap.formats.detection import detect_format, load_source_factory
 from dualgap.formats.invalid_rows import convert_chunk
-from dualgap.formats.source import Batch, ReadRequest, Source
+from dualgap.formats.source import NO_EXTRA_COLUMNS, Batch, ReadRequest, Source
 from dualgap.lake.snapshots import LakeFile
 from dualgap.lake.tables import find_table_format
 from dualgap.rows.sparse_rows import Rows
 from dualgap.runtime.parallel import run_in_order
 from dualgap.schema.specification import (
+    ExtraColumns,
     FeatureSpecification,
     ReadOptions,
     require_same_specification,
@@ -102,7 +103,7 @@ def open_source(
     needs_labels: bool = True,
     class_labels: tuple[float, float] | None = None,
     group_column: str | None = None,
-    condition_columns: tuple[str, ...] = (),
+    extra_columns: ExtraColumns = NO_EXTRA_COLUMNS,
     lake_file: LakeFile | None = None,
 ) -> Source:
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
@@ -114,7 +115,7 @@ def open_source(
         needs_labels,
         class_labels,
         group_column,
-        condition_columns,
+        extra_columns,
         lake_file,
     )
     # An import compares revisions itself, because it opens several sources for one object.

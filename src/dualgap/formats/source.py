@@ -17,6 +17,7 @@ from dualgap.schema.limits import MAX_FEATURE_COUNT
 from dualgap.schema.specification import (
     DEFAULT_HASHING_VERSION,
     ColumnHashing,
+    ExtraColumns,
     FeatureSpecification,
     HashingVersion,
     ReadOptions,
@@ -38,6 +39,7 @@ HASHING_OPTIONS = (
 TEXT_TABLE_OPTIONS = ("header", "delimiter")
 TABLE_OPTIONS = (*LABEL_OPTIONS, *HASHING_OPTIONS, "ignore_columns", *TEXT_TABLE_OPTIONS)
 WHOLE_CHUNK = slice(None)
+NO_EXTRA_COLUMNS = ExtraColumns()
 
 
 @dataclass(frozen=True)
@@ -46,7 +48,7 @@ class ReadRequest:
 
     Without needs_labels, labels may be absent and row weights are not read, so no row is dropped.
     With class_labels, a row of another class is an error. group_column is returned as text.
-    With model_specification, condition_columns are returned as the rows' attributes.
+    With model_specification, the rows have only the extra labels and attributes of extra_columns.
     With lake_file, path is a data file of a Delta Lake or Iceberg table.
     """
 
@@ -56,7 +58,7 @@ class ReadRequest:
     needs_labels: bool
     class_labels: tuple[float, float] | None
     group_column: str | None = None
-    condition_columns: tuple[str, ...] = ()
+    extra_columns: ExtraColumns = NO_EXTRA_COLUMNS
     lake_file: LakeFile | None = None
 
     def find_partition_values(self) -> dict[str, str]:
@@ -104,8 +106,13 @@ class ReadRequest:
         """Raise InvalidInputError if one of the named options is set, rather than ignore it."""
         if self.group_column is not None and "label_column" in names:
             raise InvalidInputError(f"--group-by does not apply to {format_name}")
-        if self.condition_columns and "label_column" in names:
+        if self.extra_columns.attributes and "label_column" in names:
             raise InvalidInputError(f"--where does not apply to {format_name}")
+        if self.extra_columns.labels and "label_column" in names:
+            raise InvalidInputError(
+                f"--negative-sampling-rate describes column {self.extra_columns.labels[0]!r}, "
+                f"which {format_name} lack"
+            )
         for name in names:
             if getattr(self.options, name):
                 option = "cross" if name == "crosses" else name.replace("_", "-")

@@ -112,15 +112,18 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         time_columns = event_time.columns if event_time else ()
         extra_columns = resolve_extra_columns(partitioned, request)
         extra_names = extra_columns.list_names() if extra_columns else []
+        self._group_column = None
+        if request.group_column is not None:
+            self._group_column = partitioned.find_column(request.group_column, "--group-by")
         self._extra_directories = {
             name: strip_leading_zeros(text)
             for name, text in partitioned.constants.items()
-            if name in extra_names
+            if name in (*extra_names, self._group_column)
         }
         self._time_directories = {
             name: text for name, text in partitioned.constants.items() if name in time_columns
         }
-        references = {"--group-by": request.group_column}
+        references: dict[str, str | None] = {}
         if request.needs_labels:
             defaults, options = self._get_default_targets(), request.options
             references["--label-column"] = options.label_column or defaults.label_column
@@ -128,7 +131,6 @@ class SparseParquetSource(ParquetSource, IndexedSource):
                 defaults.weight_column if options.weight_column is None else options.weight_column
             )
         names = {key: schema.find_column(name, key) for key, name in references.items() if name}
-        self._group_column = names.get("--group-by")
         label_column, weight_column = names.get("--label-column"), names.get("--weight-column")
         self._number_columns = label_column, weight_column, offset_column
         targets = TargetColumns(label_column, weight_column) if label_column else msgspec.UNSET
@@ -214,9 +216,8 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         stored = self.request.known_specification.target_columns
         if not stored:
             return TargetColumns(DEFAULT_LABEL_COLUMN, None)
-        labels = (
-            name for name in (stored.label_column, DEFAULT_LABEL_COLUMN) if name in self._fields
-        )
+        present = self._fields.keys() - self.request.stored_roles.first_label_columns
+        labels = (name for name in (stored.label_column, DEFAULT_LABEL_COLUMN) if name in present)
         return TargetColumns(
             next(labels, stored.label_column),
             stored.weight_column if stored.weight_column in self._fields else None,
@@ -259,7 +260,8 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         constants = {
             name: pa.repeat(text, len(lengths)) for name, text in self._extra_directories.items()
         }
-        rows = add_extra_columns(rows, {**columns, **constants}, self.specification, weights)
+        columns = {**columns, **constants}
+        rows = add_extra_columns(rows, columns, self.specification, weights)
         return dataclasses.replace(
             batch, rows=rows, groups=encode_groups(columns, self._group_column, weights)
         )

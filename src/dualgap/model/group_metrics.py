@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import Any
-from uuid import UUID
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +11,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.model import metrics
 from dualgap.model.linear_model import Model, ModelMetadata
 from dualgap.model.metrics import Columns, MetricSums, merge_metric_sums, sum_metrics
+from dualgap.schema.attribute_values import compute_text_key, decode_value
 
 MAX_GROUP_COUNT = 100_000
 
@@ -25,7 +25,7 @@ class GroupSums:
 
     def add_rows(self, values: Iterable[bytes], indices: Any, columns: Columns) -> None:
         """Row i belongs to the group values[indices[i]]."""
-        names = map(_decode_group_name, values)
+        names = map(decode_value, values)
         ids = [self._ids.setdefault(name, len(self._ids)) for name in names]
         if len(self._ids) > MAX_GROUP_COUNT:
             raise InvalidInputError(f"the --group-by column has more than {MAX_GROUP_COUNT} values")
@@ -63,17 +63,21 @@ def merge_groups(parts: Iterable[Mapping[str, MetricSums]]) -> dict[str, MetricS
     return {name: merge_metric_sums(group) for name, group in groups.items()}
 
 
-def report_groups(metadata: ModelMetadata, sums: Mapping[str, MetricSums]) -> list[dict[str, Any]]:
-    """Return the largest group first."""
-    groups = [_report_group(metadata, name, sums[name]) for name in sorted(sums)]
-    return sorted(groups, key=lambda group: -group["row_count"])
-
-
-def _decode_group_name(name: bytes) -> str:
-    try:
-        return name.decode()
-    except UnicodeDecodeError:  # Polars writes a UUID as its 16 bytes.
-        return str(UUID(bytes=name)) if len(name) == 16 else name.decode(errors="backslashreplace")
+def report_groups(
+    metadata: ModelMetadata,
+    sums: Mapping[str, MetricSums],
+    column_type: str | None,
+    max_bin_count: int = metrics.DEFAULT_BIN_COUNT,
+) -> list[dict[str, Any]]:
+    """Return the largest group first. The spellings of one value form one group."""
+    spellings = defaultdict(list)
+    for name in sorted(sums):
+        spellings[compute_text_key(name, column_type)].append(name)
+    groups = []
+    for key, names in spellings.items():
+        merged = merge_metric_sums((sums[name] for name in names), max_bin_count)
+        groups.append(_report_group(metadata, names[-1] if key else "", merged))
+    return sorted(groups, key=lambda group: (-group["row_count"], group["group"]))
 
 
 def _report_group(metadata: ModelMetadata, name: str, sums: MetricSums) -> dict[str, Any]:

@@ -52,10 +52,10 @@ class MetricSums(msgspec.Struct, frozen=True, array_like=True):
 
 def sum_checked_metrics(
     model: Model, columns: Columns, negative_sampling_rate: float
-) -> MetricSums:
+) -> tuple[MetricSums, Columns]:
     if class_labels := model.metadata.class_labels:
         validate_labels(class_labels, columns[1])
-    return sum_sampled_metrics(model, columns, negative_sampling_rate)[0]
+    return sum_sampled_metrics(model, columns, negative_sampling_rate)
 
 
 def sum_sampled_metrics(

@@ -2,9 +2,10 @@
 
 import dataclasses
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import chain
+from typing import TypeVar
 
 from dualgap.rows.packed.encoder import encode_blocks
 from dualgap.rows.packed.layout import read_header, require_valid
@@ -25,6 +26,8 @@ from dualgap.storage.stored_blocks import (
 )
 from dualgap.training.manifest import Block
 
+Result = TypeVar("Result")
+
 READ_TIMEOUT = 60.0
 RETRY_TIMEOUT = 15.0
 READ_BYTE_COUNT = 8 * 2**20
@@ -44,15 +47,28 @@ async def read_stored_blocks(source: BlockSource, blocks: Sequence[Block]) -> li
 async def read_packed_blocks(
     source: BlockSource, blocks: Sequence[Block], concurrency: int
 ) -> list[PackedBlock]:
-    """Blocks of earlier formats are encoded with a dictionary of their own."""
+    return await map_packed_blocks(lambda _, packed: packed, source, blocks, concurrency)
 
-    async def pack_batch(index: int) -> list[PackedBlock]:
+
+async def map_packed_blocks(
+    function: Callable[[list[Block], list[PackedBlock]], list[Result]],
+    source: BlockSource,
+    blocks: Sequence[Block],
+    concurrency: int,
+) -> list[Result]:
+    """Concatenate the results of function for consecutive batches. It runs on other threads.
+
+    Blocks of earlier formats are encoded with a dictionary of their own.
+    """
+
+    async def pack_batch(index: int) -> list[Result]:
         part = parts[index]
         async with verify_afterwards([item.reference.location for item in batches[index]], part):
             if dictionary is not None:
                 part = await run_blocking(convert_blocks, part, dictionary)
             part = await filter_stored_blocks(batches[index], part)
-            return list(map(pack_block, batches[index], part))
+            packed = list(map(pack_block, batches[index], part))
+            return await run_blocking(function, batches[index], packed)
 
     batches, dictionary = split_blocks(blocks, READ_BYTE_COUNT), None
     parts = await map_concurrently(partial(read_stored_blocks, source), batches, concurrency)

@@ -3,7 +3,6 @@
 import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from itertools import islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,16 +10,19 @@ from msgspec.structs import replace
 from dualgap.checkpoints.committed_state import read_block_lists
 from dualgap.checkpoints.stored_models import estimate_weight_count, read_weight_index
 from dualgap.errors import ConflictError, InvalidInputError, UnavailableError
-from dualgap.model.group_metrics import merge_groups
 from dualgap.model.losses import Loss, require_sampling_support
-from dualgap.model.metrics import merge_metric_sums
 from dualgap.operations.block_groups import SCAN_BATCH_SIZE, batch_blocks, measure_block
 from dualgap.operations.worker_calls import Worker, create_operation_id, run_hedged_operations
-from dualgap.operations.worker_operations import BlockMetrics, EvaluateVersion
-from dualgap.protocol.records import BlockList, Dataset, Partition, Version
-from dualgap.rows.row_filter import RowFilter
+from dualgap.operations.worker_operations import (
+    BlockMetrics,
+    BlockQuery,
+    EvaluateVersion,
+    merge_block_metrics,
+)
+from dualgap.protocol.records import Dataset, Version
+from dualgap.rows.value_matches import find_unmatched_values
 from dualgap.scheduling.holders import NO_HOLDER, HolderIndex
-from dualgap.schema.conditions import ALL_ROWS_QUERY, RowQuery
+from dualgap.schema.conditions import ALL_ROWS_QUERY, Conditions, RowQuery
 from dualgap.schema.specification import (
     ExtraColumns,
     FeatureSpecification,
@@ -74,8 +76,11 @@ async def evaluate_dataset(
     retry_timeout: float,
     query: RowQuery = ALL_ROWS_QUERY,
     cached_keys: Mapping[str, bytes] | None = None,
-) -> BlockMetrics:
-    """cached_keys has the keys of each worker's cached blocks, by node id."""
+) -> tuple[BlockMetrics, Conditions]:
+    """Also return the values of the conditions that no row has.
+
+    cached_keys has the keys of each worker's cached blocks, by node id.
+    """
     if not workers:
         raise UnavailableError("the cluster has no live worker")
     index = await read_weight_index(blobs, version)
@@ -83,7 +88,8 @@ async def evaluate_dataset(
     if label_column is None and model_label in _list_labels(dataset):
         label_column = model_label
     selection = DatasetSelection(name, dataset, label_column, query.conditions)
-    group_column = query.group_column and selection.find_attribute(query.group_column, "--group-by")
+    if (group_column := query.group_column) is not None:
+        group_column = selection.find_attribute(group_column, "--group-by")
     filters = {part: item for part in dataset.partitions if (item := selection.create_filter(part))}
     if not (filters or selection.has_all_rows):
         raise selection.create_empty_error()
@@ -97,9 +103,12 @@ async def evaluate_dataset(
     validate_dataset(name, selected, index.specification, index.objective.loss)
     block_lists = list(await read_block_lists(blobs, partitions))
     blocks = enumerate_blocks(partitions, block_lists, dataset.min_interval)
-    group_indices: list[int | None] = []
-    if group_column or not selection.has_all_rows:
-        blocks, group_indices = _add_filters(blocks, block_lists, filters, group_column)
+    queries, query_indices = dict[BlockQuery, int](), list[int]()
+    for (partition, row_filter), block_list in zip(filters.items(), block_lists, strict=True):
+        names = (partition.extra_columns or ExtraColumns()).attributes
+        group_index = names.index(group_column) if group_column in names else None
+        block_query = BlockQuery(row_filter, group_column is not None, group_index)
+        query_indices += [queries.setdefault(block_query, len(queries))] * len(block_list.blocks)
     split_size = max(
         math.ceil(sum(map(measure_block, blocks)) / len(workers)),
         MIN_SPLIT_SIZE_PER_WEIGHT * await estimate_weight_count(blobs, version),
@@ -112,17 +121,19 @@ async def evaluate_dataset(
             version,
             tuple(split),
             index.class_labels,
-            tuple(group_indices[block.block_id] for block in split if group_indices),
+            tuple(queries),
+            tuple(query_indices[block.block_id] for block in split),
         )
         for split in splits
     ]
     results: list[BlockMetrics] = await run_hedged_operations(
         blobs.network, workers, requests, version.round_deadline_seconds, retry_timeout, holders
     )
-    sums = merge_metric_sums(part.sums for part in results)
-    if not (sums.row_count or selection.has_all_rows):
+    total = merge_block_metrics(results)
+    unmatched = find_unmatched_values(f"dataset {name!r}", query.conditions, total.value_matches)
+    if not (total.sums.row_count or selection.has_all_rows):
         raise selection.create_empty_error()
-    return BlockMetrics(results[0].metadata, sums, merge_groups(part.groups for part in results))
+    return total, unmatched
 
 
 def _split_by_holder(
@@ -153,21 +164,3 @@ def _split_by_holder(
 
 def _list_labels(dataset: Dataset) -> tuple[str, ...]:
     return (dataset.specification.extra_columns or ExtraColumns()).labels
-
-
-def _add_filters(
-    blocks: Sequence[Block],
-    block_lists: Sequence[BlockList],
-    filters: Mapping[Partition, RowFilter],
-    group_column: str | None,
-) -> tuple[list[Block], list[int | None]]:
-    """Return the blocks and the group_indices of EvaluateVersion."""
-    filtered, group_indices, remaining = list[Block](), list[int | None](), iter(blocks)
-    for (partition, row_filter), block_list in zip(filters.items(), block_lists, strict=True):
-        names = (partition.extra_columns or ExtraColumns()).attributes
-        for block in islice(remaining, len(block_list.blocks)):
-            reference = replace(block.reference, row_filter=row_filter)
-            filtered.append(replace(block, reference=reference))
-            if group_column:
-                group_indices.append(names.index(group_column) if group_column in names else None)
-    return filtered, group_indices

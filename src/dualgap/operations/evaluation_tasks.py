@@ -1,133 +1,139 @@
-"""A worker's part of the evaluation of a version on a stored dataset."""
+"""A worker's part of the evaluation of a version on a stored dataset.
 
-from collections.abc import Hashable, Sequence
-from itertools import groupby
+It selects the rows and applies the window with the code that loads and scans the blocks of a job.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+from itertools import chain, groupby
+from typing import NamedTuple
 
 import numpy as np
 
 from dualgap.checkpoints.stored_models import ModelCache
-from dualgap.model.group_metrics import GroupSums, merge_groups
+from dualgap.model.group_metrics import GroupSums
 from dualgap.model.linear_model import Model
-from dualgap.model.metrics import (
-    DEFAULT_BIN_COUNT,
-    MetricSums,
-    merge_metric_sums,
-    sum_checked_metrics,
-    sum_sampled_metrics,
-)
+from dualgap.model.metrics import DEFAULT_BIN_COUNT, MetricSums, sum_checked_metrics
 from dualgap.operations.block_groups import (
-    READ_BYTE_COUNT,
     BlockSource,
-    read_packed_blocks,
-    read_stored_blocks,
+    map_packed_blocks,
     split_blocks,
 )
-from dualgap.operations.worker_operations import BlockMetrics, EvaluateVersion
-from dualgap.rows.labels import validate_labels
-from dualgap.rows.row_filter import filter_blocks, select_label
-from dualgap.rows.sparse_rows import Attribute, Rows, select_rows
-from dualgap.runtime.concurrency import map_concurrently, run_blocking
+from dualgap.operations.worker_operations import (
+    BlockMetrics,
+    BlockQuery,
+    EvaluateVersion,
+    merge_block_metrics,
+)
+from dualgap.rows.packed.encoder import encode_blocks
+from dualgap.rows.packed.reader import BlockSequence
+from dualgap.rows.row_filter import ALL_ROWS, filter_blocks
+from dualgap.rows.sparse_rows import Attribute, concatenate_attributes
+from dualgap.rows.value_matches import ValueMatches, find_filter_matches
+from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock
 from dualgap.solver.local.margins import compute_margins
-from dualgap.storage.stored_blocks import StoredBlock, decode_stored_blocks, verify_afterwards
 from dualgap.training.manifest import Block
 
 # Each batch looks up the weights of its distinct features, and keeps 24 bytes for each row.
 BATCH_BYTE_COUNT = 2**28
 # The arrays of this many rows fit in the cache, and far exceed their histogram.
 PART_ROW_COUNT = 2**16
+# Each group of a part has a fixed cost.
+GROUPED_PART_ROW_COUNT = 2**18
+
+
+class _SelectedRun(NamedTuple):
+    """The blocks that have selected rows, and those rows. groups has their --group-by column."""
+
+    blocks: list[Block]
+    packed: list[PackedBlock]
+    groups: Attribute | None
+    value_matches: list[ValueMatches]
 
 
 async def evaluate_blocks(
     models: ModelCache, source: BlockSource, threads: Threads, request: EvaluateVersion
 ) -> BlockMetrics:
-    parts = []
+    block_ids = (block.block_id for block in request.blocks)
+    select_runs = partial(
+        _select_runs, request.queries, dict(zip(block_ids, request.query_indices, strict=True))
+    )
     async with models.open_model(request.version) as model:
         await run_blocking(lambda: model.penalty)  # Otherwise each thread would compute it.
-        if request.blocks[0].reference.row_filter:
-            return await _evaluate_selection(model, source, threads, request)
+        total = BlockMetrics(model.metadata, MetricSums())
         for blocks in split_blocks(request.blocks, BATCH_BYTE_COUNT):
-            packed = await read_packed_blocks(source, blocks, threads.count + 1)
-            is_sampled = request.class_labels is not None
-            parts.append(await run_blocking(_sum_batch, model, blocks, packed, is_sampled, threads))
-    return BlockMetrics(model.metadata, await run_blocking(merge_metric_sums, parts))
+            runs = await map_packed_blocks(select_runs, source, blocks, threads.count + 1)
+            matches = tuple(chain.from_iterable(run.value_matches for run in runs))
+            parts = [total, BlockMetrics(model.metadata, MetricSums(), value_matches=matches)]
+            if runs := [run for run in runs if run.blocks]:
+                is_sampled = request.class_labels is not None
+                parts += await run_blocking(_sum_runs, model, runs, is_sampled, threads)
+            total = await run_blocking(merge_block_metrics, parts)
+    return total
 
 
-async def _evaluate_selection(
-    model: Model, source: BlockSource, threads: Threads, request: EvaluateVersion
-) -> BlockMetrics:
-    """Only the selected rows are decoded."""
-    block_ids = (block.block_id for block in request.blocks)
-    group_indices = dict(zip(block_ids, request.group_indices, strict=False))
-
-    def sum_blocks(blocks: list[Block], stored: list[StoredBlock]) -> BlockMetrics:
-        parts, groups = [], GroupSums(model, DEFAULT_BIN_COUNT)
-        pairs = zip(blocks, stored, strict=True)
-        for _, run in groupby(pairs, lambda pair: _get_run_key(pair[0])):
-            (block, *_), contents = zip(*run, strict=True)
-            if not (rows := _read_selected_rows(block, contents)).row_count:
-                continue
-            if class_labels := model.metadata.class_labels:
-                validate_labels(class_labels, rows.labels)
-            columns = model.compute_margins(rows), rows.labels, rows.weights
-            sums, columns = sum_sampled_metrics(model, columns, block.negative_sampling_rate)
-            parts.append(sums)
-            if request.group_indices:
-                index = group_indices[block.block_id]
-                missing = Attribute((b"",), np.zeros(rows.row_count, np.int32))
-                values, indices = missing if index is None else rows.attributes[index]
-                groups.add_rows(values, indices, columns)
-        return BlockMetrics(model.metadata, merge_metric_sums(parts), groups.get_sums())
-
-    async def sum_batch(blocks: list[Block]) -> BlockMetrics:
-        stored = await read_stored_blocks(source, blocks)
-        async with verify_afterwards([block.reference.location for block in blocks], stored):
-            return await run_blocking(sum_blocks, blocks, stored)
-
-    def merge_results(parts: list[BlockMetrics]) -> BlockMetrics:
-        sums = merge_metric_sums(part.sums for part in parts)
-        return BlockMetrics(model.metadata, sums, merge_groups(part.groups for part in parts))
-
-    results: list[BlockMetrics] = []
-    for blocks in split_blocks(request.blocks, BATCH_BYTE_COUNT):
-        batches = split_blocks(blocks, READ_BYTE_COUNT)
-        results += await map_concurrently(sum_batch, batches, threads.count + 1)
-        results = [await run_blocking(merge_results, results)]
-    return results[0]
-
-
-def _get_run_key(block: Block) -> Hashable:
+def _select_runs(
+    queries: Sequence[BlockQuery],
+    query_indices: dict[int, int],
+    blocks: list[Block],
+    packed: list[PackedBlock],
+) -> list[_SelectedRun]:
     """The blocks of a segment have the same columns and dictionary."""
-    reference = block.reference
-    return reference.location.blob, reference.row_filter, block.negative_sampling_rate, block.decay
+
+    def get_run_key(pair: tuple[Block, PackedBlock]) -> tuple[int, str]:
+        return query_indices[pair[0].block_id], pair[0].reference.location.blob
+
+    return [
+        _select_run(queries[index], *map(list, zip(*run, strict=True)))
+        for (index, _), run in groupby(zip(blocks, packed, strict=True), get_run_key)
+    ]
 
 
-def _read_selected_rows(first_block: Block, stored: Sequence[StoredBlock]) -> Rows:
-    """stored have the run key of first_block."""
-    row_filter, dictionary = first_block.reference.row_filter, stored[0].dictionary
-    if not (row_filter and dictionary):  # Blocks of earlier formats have no extra columns.
-        return decode_stored_blocks(stored)
-    rows, _ = filter_blocks([item.content for item in stored], dictionary, row_filter)
-    rows = select_label(rows, row_filter.label_index)
-    if first_block.decay and rows.times is not None:
-        return select_rows(rows, rows.times >= first_block.decay.min_interval)
-    return rows
+def _select_run(query: BlockQuery, blocks: list[Block], packed: list[PackedBlock]) -> _SelectedRun:
+    row_filter, matches = query.row_filter, []
+    if row_filter != ALL_ROWS:
+        contents, dictionary = [item.content for item in packed], packed[0].dictionary
+        rows, counts = filter_blocks(contents, dictionary, row_filter)
+        matches = find_filter_matches(rows, row_filter)
+        blocks = [block for block, count in zip(blocks, counts, strict=True) if count]
+        encoded = encode_blocks(rows, dictionary, counts[counts > 0]) if blocks else []
+        packed = [
+            PackedBlock(bytes(item.content), dictionary, row_filter.label_index) for item in encoded
+        ]
+    groups = None
+    if query.has_groups and packed:
+        sequence = BlockSequence([item.content for item in packed])
+        groups = Attribute((b"",), np.zeros(sequence.first_rows[-1], np.int32))
+        if query.group_index is not None:
+            groups = sequence.read_attribute(sequence.header.has_time + query.group_index)
+    return _SelectedRun(blocks, packed, groups, matches)
 
 
-def _sum_batch(
-    model: Model, blocks: list[Block], packed: list[PackedBlock], is_sampled: bool, threads: Threads
-) -> MetricSums:
-    def sum_part(part: tuple[int, int, float]) -> MetricSums:
-        values = columns[:, part[0] : part[1]]
-        margins, labels, weights = values if values[2].all() else values[:, values[2] > 0]
-        return sum_checked_metrics(model, (margins, labels, weights), part[2])
+def _sum_runs(
+    model: Model, runs: Sequence[_SelectedRun], is_sampled: bool, threads: Threads
+) -> list[BlockMetrics]:
+    def sum_part(part: tuple[slice, float]) -> BlockMetrics:
+        values = columns[:, part[0]]
+        kept = slice(None) if values[2].all() else values[2] > 0
+        margins, labels, weights = values[:, kept]
+        sums, corrected = sum_checked_metrics(model, (margins, labels, weights), part[1])
+        group_sums = GroupSums(model, DEFAULT_BIN_COUNT)
+        if groups is not None and sums.row_count:
+            group_sums.add_rows(groups.values, groups.indices[part[0]][kept], corrected)
+        return BlockMetrics(model.metadata, sums, group_sums.get_sums())
 
+    blocks, packed = ([*chain(*field)] for field in zip(*(run[:2] for run in runs), strict=True))
+    attributes = [run.groups for run in runs if run.groups is not None]
+    groups = concatenate_attributes(attributes) if attributes else None
     selection = [BlockSelection(block.key, decay=block.decay) for block in blocks]
     columns = compute_margins(packed, selection, model.sparse_weights, model.intercept, threads)
-    parts, stop = list[tuple[int, int, float]](), 0
-    for rate, run in groupby(blocks, lambda block: block.negative_sampling_rate):
-        first, stop = stop, stop + sum(block.reference.row_count for block in run)
-        for start in range(first, stop, PART_ROW_COUNT):
-            parts.append((start, min(stop, start + PART_ROW_COUNT), rate if is_sampled else 1.0))
-    return merge_metric_sums(threads.map_items(sum_part, parts))
+    parts, stop = list[tuple[slice, float]](), 0
+    size = PART_ROW_COUNT if groups is None else GROUPED_PART_ROW_COUNT
+    pairs = zip(blocks, packed, strict=True)
+    for rate, run in groupby(pairs, lambda pair: pair[0].negative_sampling_rate):
+        first, stop = stop, stop + sum(item.row_count for _, item in run)
+        for start in range(first, stop, size):
+            parts.append((slice(start, min(stop, start + size)), rate if is_sampled else 1.0))
+    return threads.map_items(sum_part, parts)

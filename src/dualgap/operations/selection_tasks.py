@@ -30,6 +30,7 @@ from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.packed.encoder import encode_blocks
 from dualgap.rows.packed.layout import MAX_BLOCK_ROW_COUNT
 from dualgap.rows.row_filter import (
+    ALL_ROWS,
     RowFilter,
     correct_weights,
     decode_matches,
@@ -39,6 +40,7 @@ from dualgap.rows.row_filter import (
 )
 from dualgap.rows.sparse_rows import Rows, select_rows
 from dualgap.rows.summary import RowSummary, summarize_intervals, summarize_rows
+from dualgap.rows.value_matches import ValueMatches, find_filter_matches, merge_value_matches
 from dualgap.runtime.concurrency import (
     SendWindow,
     gather_results,
@@ -87,6 +89,7 @@ class FilterMatches(msgspec.Struct, frozen=True):
 
     counts: list[tuple[int, int]]
     totals: list[RowTotals]
+    value_matches: list[ValueMatches]
 
 
 class FilteredBlocks(msgspec.Struct, frozen=True):
@@ -114,6 +117,7 @@ class SelectedRows(msgspec.Struct, frozen=True):
     block_list: Digest
     summary: RowSummary
     interval_row_counts: tuple[tuple[int, int], ...]
+    value_matches: tuple[ValueMatches, ...] = ()
 
 
 class SelectPartitions(Request[list[SelectedRows] | None], frozen=True):
@@ -133,6 +137,7 @@ class _SelectedBatch(NamedTuple):
     references: list[BlockReference]
     totals: RowTotals
     segment: bytes
+    value_matches: tuple[ValueMatches, ...] = ()
 
 
 class SelectionTasks:
@@ -191,7 +196,8 @@ class _PartitionSelector:
             if selected.segment:
                 digest = selected.references[-1].location.blob
                 await self._put_once(digest, partial(self._blobs.put_blob, selected.segment))
-            return selected._replace(segment=b"")
+            values = merge_value_matches(chain(*(item.value_matches for item in matches)))
+            return selected._replace(segment=b"", value_matches=values)
 
         holders, groups = (
             np.frombuffer(source.holders, np.int32),
@@ -241,7 +247,8 @@ class _PartitionSelector:
         digest = EncodedRecord.create(record).digest
         await self._put_once(digest, partial(self._blobs.put_record, record))
         counts = tuple((start, summary.row_count) for start, summary in intervals.items())
-        return SelectedRows(digest, totals.summary, counts)
+        values = merge_value_matches(chain(*(batch.value_matches for batch in batches)))
+        return SelectedRows(digest, totals.summary, counts, values)
 
     async def _put_once(
         self, digest: Digest, put: Callable[[int, float], Awaitable[Digest]]
@@ -267,7 +274,7 @@ def _filter_blocks(request: FilterBlocks, stored: Sequence[StoredBlock]) -> Filt
     dictionary, contents = stored[0].dictionary, (item.content for item in stored)
     assert dictionary  # Only blocks of format 4 have extra columns.
     row_filters = request.row_filters
-    result = FilteredBlocks([FilterMatches([], []) for _ in row_filters], {})
+    result = FilteredBlocks([FilterMatches([], [], []) for _ in row_filters], {})
     for run in split_blocks(request.blocks, RUN_BYTE_COUNT):
         rows, counts = decode_matches([*islice(contents, len(run))], dictionary, row_filters)
         positions = np.repeat(np.arange(len(run)), counts)
@@ -275,6 +282,7 @@ def _filter_blocks(request: FilterBlocks, stored: Sequence[StoredBlock]) -> Filt
         masks = match_filters(rows.attributes.__getitem__, rows.row_count, row_filters)
         is_copied = np.zeros(rows.row_count, bool)
         for row_filter, mask, matches in zip(row_filters, masks, result.matches, strict=True):
+            matches.value_matches.extend(find_filter_matches(rows, row_filter))
             if label_index := row_filter.label_index:
                 mask &= ~np.isnan(rows.extra_labels[label_index - 1])
             row_counts = np.bincount(positions[mask], minlength=len(run)).tolist()
@@ -339,7 +347,7 @@ def _create_reference(
     location, source_row_count = block.reference.location, block.reference.row_count
     if row_count == source_row_count:
         row_filter, source_row_count = replace(row_filter, conditions=()), 0
-    needed = None if row_filter == RowFilter() else row_filter
+    needed = None if row_filter == ALL_ROWS else row_filter
     return BlockReference(location, row_count, nonzero_count, needed, block.key, source_row_count)
 
 

@@ -1,11 +1,17 @@
 """Requests with which a client evaluates or audits a model. worker_calls.py polls them."""
 
+from collections.abc import Sequence
+from itertools import chain
+
 import msgspec
 
+from dualgap.model.group_metrics import merge_groups
 from dualgap.model.linear_model import ModelMetadata
-from dualgap.model.metrics import MetricSums
+from dualgap.model.metrics import MetricSums, merge_metric_sums
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import Version
+from dualgap.rows.row_filter import RowFilter
+from dualgap.rows.value_matches import ValueMatches, merge_value_matches
 from dualgap.solver.certificate.audit import RowAudit, ShardAudit
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import Block
@@ -16,13 +22,30 @@ class BlockMetrics(msgspec.Struct, frozen=True):
     metadata: ModelMetadata
     sums: MetricSums
     groups: dict[str, MetricSums] = {}
+    value_matches: tuple[ValueMatches, ...] = ()
+
+
+def merge_block_metrics(parts: Sequence[BlockMetrics]) -> BlockMetrics:
+    return BlockMetrics(
+        parts[0].metadata,
+        merge_metric_sums(part.sums for part in parts),
+        merge_groups(part.groups for part in parts),
+        merge_value_matches(chain.from_iterable(part.value_matches for part in parts)),
+    )
+
+
+class BlockQuery(msgspec.Struct, frozen=True):
+    """group_index is that of the attribute of --group-by, or None if the block lacks it."""
+
+    row_filter: RowFilter
+    has_groups: bool
+    group_index: int | None
 
 
 class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
     """class_labels are the dataset's, whose coding of negatives may differ from the model's.
 
-    The counts of a block with a row_filter are those of its stored rows. With groups, each block
-    has a filter, and one of group_indices: that of its attribute, or None if it lacks the column.
+    query_indices has an index into queries for each block.
     """
 
     has_idle_timeout = True
@@ -31,7 +54,8 @@ class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
     version: Version
     blocks: tuple[Block, ...]
     class_labels: tuple[float, float] | None
-    group_indices: tuple[int | None, ...] = ()
+    queries: tuple[BlockQuery, ...]
+    query_indices: tuple[int, ...]
 
 
 class SumLosses(Request[float | None], frozen=True):

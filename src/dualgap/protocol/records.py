@@ -12,6 +12,8 @@ from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.rows.row_filter import RowFilter
 from dualgap.rows.row_identity import RowIdentity
 from dualgap.rows.summary import RowSummary
+from dualgap.rows.value_matches import ValueMatches
+from dualgap.schema.conditions import Conditions
 from dualgap.schema.specification import ExtraColumns, FeatureSpecification
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.blob_messages import ProtectedWriteSequences
@@ -94,7 +96,8 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     byte_digest hashes the file's bytes alone, if its directories or chosen columns decide its rows.
 
     A job with a selection has the selected rows of each partition under that partition's identity.
-    Its selection_key then hashes the stored block list and the RowFilter.
+    Its selection_key then hashes the stored block list and the RowFilter, and value_matches tells
+    which values of the conditions the stored rows have.
     """
 
     identity: str
@@ -115,6 +118,7 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     extra_columns: ExtraColumns | msgspec.UnsetType = msgspec.UNSET
     selection_key: Digest | msgspec.UnsetType = msgspec.UNSET
     is_data_file: bool | msgspec.UnsetType = msgspec.UNSET
+    value_matches: tuple[ValueMatches, ...] | msgspec.UnsetType = msgspec.UNSET
     byte_digest: Digest | msgspec.UnsetType = msgspec.UNSET
 
     @property
@@ -329,6 +333,7 @@ class Job(msgspec.Struct, frozen=True):
     unevaluated_model_count counts the consecutive partly evaluated models that precede head.
     queued_seconds is the part of elapsed_seconds in which it waited for other jobs. With a
     wait_reason, which has the form "KIND: DETAIL", it has also waited since elapsed_seconds.
+    unmatched_values are those of options.where that its training or validation rows lack.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until
     then it holds its datasets. is_validating means that head is a certified candidate.
@@ -360,6 +365,7 @@ class Job(msgspec.Struct, frozen=True):
     queued_seconds: float = 0.0
     wait_reason: str | None = None
     snapshots: tuple[Snapshot, ...] = ()
+    unmatched_values: Conditions | msgspec.UnsetType = msgspec.UNSET
 
     def get_dual_bound_version(self) -> Version | None:
         """Return the version that has the best dual bound of the plan of head."""

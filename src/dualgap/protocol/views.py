@@ -58,6 +58,7 @@ def describe_job(job: Job) -> dict[str, Any]:
         "bytes_sent": job.sent_byte_count,
         "options": msgspec.to_builtins(asdict(job.options)),
         "candidates": msgspec.to_builtins(job.candidates),
+        **({"unmatched_values": job.unmatched_values} if job.unmatched_values else {}),
     }
 
 

@@ -2,8 +2,7 @@
 
 import dataclasses
 import functools
-from collections.abc import Callable, Collection, Sequence
-from itertools import starmap
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 import numpy as np
@@ -13,24 +12,49 @@ from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.packed.reader import BlockSequence
 from dualgap.rows.sampling import ClassLabels, correct_rows
 from dualgap.rows.sparse_rows import Attribute, Rows
+from dualgap.schema.attribute_values import BYTES_TYPE, compute_text_key, compute_value_key
 
-_Conditions = tuple[tuple[int, tuple[bytes, ...]], ...]
+
+class Condition(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """index refers to Rows.attributes, and values has the keys of the allowed values.
+
+    Release 0.4.0 stored only these two fields.
+    """
+
+    index: int
+    values: tuple[bytes, ...]
+    column_type: str | None = BYTES_TYPE
+    column: str = ""
 
 
 class RowFilter(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Keeps the rows that have a label and meet all conditions. Extra labels are indexed from 1.
 
-    A condition is an index into Rows.attributes, and the allowed values. sampling has the classes
-    of label 0 and the rate at which its negatives were kept, by which their weights are divided.
+    sampling has the classes of label 0 and the rate at which its negatives were kept, by which
+    their weights are divided.
     """
 
     label_index: int = 0
-    conditions: _Conditions = ()
+    conditions: tuple[Condition, ...] = ()
     sampling: tuple[ClassLabels, float] | None = None
 
+    def list_key_fields(self) -> tuple[object, ...]:
+        """Return what the keys of blocks hash, which for a stored filter must never change."""
+        conditions = [
+            (item.index, item.values, item.column_type)[
+                : 2 if item.column_type == BYTES_TYPE else 3
+            ]
+            for item in self.conditions
+        ]
+        return self.label_index, conditions, self.sampling
 
-def match_values(attribute: Attribute, values: Collection[bytes]) -> NDArray[np.bool_]:
-    return np.array([value in values for value in attribute.values], bool).take(attribute.indices)
+
+ALL_ROWS = RowFilter()
+
+
+def list_value_keys(texts: Iterable[str], column_type: str | None) -> tuple[bytes, ...]:
+    """Return the Condition.values for the texts of --where."""
+    return tuple(sorted({compute_text_key(text, column_type) for text in texts}))
 
 
 def match_filters(
@@ -39,10 +63,12 @@ def match_filters(
     """Return, for each filter, which rows meet its conditions. Labels are ignored."""
 
     @functools.cache
-    def match_condition(index: int, values: tuple[bytes, ...]) -> NDArray[np.bool_]:
-        return match_values(read_attribute(index), values)
+    def match_condition(condition: Condition) -> NDArray[np.bool_]:
+        (values, indices), keys = read_attribute(condition.index), set(condition.values)
+        flags = [compute_value_key(value, condition.column_type) in keys for value in values]
+        return np.array(flags, bool).take(indices)
 
-    masks = (starmap(match_condition, row_filter.conditions) for row_filter in row_filters)
+    masks = (map(match_condition, row_filter.conditions) for row_filter in row_filters)
     return [functools.reduce(np.logical_and, item, np.ones(row_count, bool)) for item in masks]
 
 

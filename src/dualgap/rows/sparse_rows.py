@@ -93,11 +93,11 @@ def concatenate_rows(parts: Sequence[Rows]) -> Rows:
         rows,
         times=np.concatenate(times) if times else None,
         extra_labels=tuple(map(np.concatenate, extra_labels)),
-        attributes=tuple(map(_concatenate_attributes, attributes)),
+        attributes=tuple(map(concatenate_attributes, attributes)),
     )
 
 
-def _concatenate_attributes(parts: Sequence[Attribute]) -> Attribute:
+def concatenate_attributes(parts: Sequence[Attribute]) -> Attribute:
     positions: dict[bytes, int] = {}
     indices = []
     for part in parts:

@@ -1,5 +1,7 @@
 """Parses the conditions of --where."""
 
+import re
+import shlex
 from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
@@ -8,6 +10,8 @@ from dualgap.errors import InvalidInputError
 Conditions = dict[str, tuple[str, ...]]
 # Every round rewrites a job's options with the root.
 MAX_CONDITION_LENGTH = 65_536
+# As in a CSV file, a value may be enclosed in double quotes, within which a quote is doubled.
+LISTED_VALUE = re.compile(r',(?:\s*"((?:[^"]|"")*)"\s*(?=,|$)|([^,]*))')
 
 
 class RowQuery(NamedTuple):
@@ -42,7 +46,14 @@ def parse_conditions(where: Any) -> Conditions:
 
 
 def format_conditions(conditions: Conditions) -> str:
-    return " ".join(f"--where {name}={','.join(values)}" for name, values in conditions.items())
+    """Return the arguments as they are typed in a shell."""
+    texts = (f"{name}={','.join(map(_quote_value, values))}" for name, values in conditions.items())
+    return " ".join(f"--where {shlex.quote(text)}" for text in texts)
+
+
+def _quote_value(value: str) -> str:
+    is_plain = "," not in value and '"' not in value and value == value.strip()
+    return value if is_plain else '"' + value.replace('"', '""') + '"'
 
 
 def _list_conditions(where: Any) -> Iterable[tuple[Any, Any]]:
@@ -53,7 +64,8 @@ def _list_conditions(where: Any) -> Iterable[tuple[Any, Any]]:
         if not (isinstance(text, str) and "=" in text):
             raise InvalidInputError(f"--where {text!r} is not COLUMN=VALUE[,VALUE...]")
         name, _, values = text.partition("=")
-        yield name, [value.strip() for value in values.split(",")]
+        matches = LISTED_VALUE.findall(f",{values}")
+        yield name, [quoted.replace('""', '"') or plain.strip() for quoted, plain in matches]
 
 
 def _format_value(value: Any) -> str:

@@ -57,12 +57,14 @@ class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
 
     local_date_columns are those of categorical_columns that had dates in a local format.
     extra_label_columns has a model's label if that was an extra one, whose cells may be empty.
+    first_label_columns then has the label by which negatives were sampled, except in release 0.4.0.
     """
 
     ignored_columns: tuple[str, ...] = ()
     categorical_columns: tuple[str, ...] = ()
     local_date_columns: tuple[str, ...] = ()
     extra_label_columns: tuple[str, ...] = ()
+    first_label_columns: tuple[str, ...] = ()
 
 
 class TargetColumns(msgspec.Struct, frozen=True):
@@ -108,7 +110,8 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     columns are ignored, and a later import may add columns and crosses.
 
     event_time is that of all rows of a dataset. It decides no margin, so scoring ignores it.
-    The same holds for extra_columns, which a later import may add to.
+    The same holds for extra_columns, which a later import may add to. A model has none, but
+    keeps in attribute_types the types of those that are no features, for evaluations of files.
     """
 
     index_base: int = 0
@@ -124,6 +127,7 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     event_time: EventTime | msgspec.UnsetType = msgspec.UNSET
     extra_columns: ExtraColumns | msgspec.UnsetType = msgspec.UNSET
     map_paths: MapPaths | msgspec.UnsetType = msgspec.UNSET
+    attribute_types: ColumnTypes | msgspec.UnsetType = msgspec.UNSET
 
     def get_label_column(self) -> str:
         """A format without named columns counts as having the default one."""
@@ -137,7 +141,8 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
         replace, extra_columns = msgspec.structs.replace, self.extra_columns or ExtraColumns()
         roles = self.stated_roles or StatedRoles()
         if name in extra_columns.labels:
-            roles = replace(roles, extra_label_columns=(name,))
+            first_labels = (self.get_label_column(),)
+            roles = replace(roles, extra_label_columns=(name,), first_label_columns=first_labels)
         selected = replace(self, extra_columns=msgspec.UNSET, stated_roles=merge_roles(roles))
         if hashing := self.hashing:
             ignored = {*roles.ignored_columns, *extra_columns.labels, hashing.label_column} - {name}
@@ -149,6 +154,7 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
                 hashing=replace(hashing, label_column=name),
                 stated_roles=merge_roles(replace(roles, ignored_columns=tuple(ignored))),
                 column_types=sort_column_types({key: types[key] for key in types.keys() - unused}),
+                attribute_types=sort_column_types({key: types[key] for key in unused & {*types}}),
             )
         if targets := self.target_columns:
             return replace(selected, target_columns=replace(targets, label_column=name))
@@ -164,6 +170,10 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
         """Return the ignored columns that are in no feature."""
         features = self.hashing.list_features() if self.hashing else set()
         return set((self.stated_roles or StatedRoles()).ignored_columns).difference(*features)
+
+    def get_attribute_types(self) -> dict[str, str]:
+        """Return the types by which --where and --group-by compare values."""
+        return dict(self.attribute_types or ()) | self.get_column_types()
 
     def list_typed_features(self) -> set[tuple[str, ...]]:
         """Return the columns and crosses that can add an entry to a row."""
@@ -272,6 +282,9 @@ def merge_specifications(
             event_time=merged.event_time or other.event_time,
             extra_columns=merge_extra_columns(merged.extra_columns, other.extra_columns),
             map_paths=_merge_map_paths(other, merged, name, owner),
+            attribute_types=sort_column_types(
+                dict(other.attribute_types or ()) | dict(merged.attribute_types or ())
+            ),
         )
         require_separate_labels(merged)
     return merged

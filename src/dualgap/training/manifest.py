@@ -182,7 +182,8 @@ def compute_block_key(identity: str, index: int, reference: BlockReference) -> i
     key = reference.source_key or xxhash.xxh3_64_intdigest(text.encode())
     if reference.row_filter is None:
         return key
-    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((key, reference.row_filter)))
+    fields = key, reference.row_filter.list_key_fields()
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(fields))
 
 
 def enumerate_blocks(

@@ -1,7 +1,7 @@
 """Validates a submitted job and fixes its problem."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -171,6 +171,18 @@ def _create_weighted_plan(
     )
 
 
+def require_partition_count(options: JobOptions, datasets: Iterable[Dataset]) -> None:
+    """datasets are the stored ones, because a selection omits expired partitions."""
+    if options.expected_partitions is None:
+        return
+    count = len(remove_duplicates(part for dataset in datasets for part in dataset.partitions))
+    if count != options.expected_partitions:
+        raise ConflictError(
+            f"expected_partitions={options.expected_partitions}, "
+            f"but the datasets have {count} partitions"
+        )
+
+
 def compute_weight_sum(
     options: JobOptions,
     datasets: Mapping[str, Dataset],
@@ -260,11 +272,6 @@ def _list_partitions(
     partitions = remove_duplicates(
         partition for dataset in datasets.values() for partition in dataset.partitions
     )
-    if options.expected_partitions not in (None, len(partitions)):
-        raise ConflictError(
-            f"expected_partitions={options.expected_partitions}, "
-            f"but the datasets have {len(partitions)} partitions"
-        )
     if not any(partition.summary.row_count for partition in partitions):
         raise InvalidInputError(
             f"{partitions[0].name}: neither this file nor another has a row with a positive weight"

@@ -6,16 +6,13 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.errors import InvalidInputError
-from dualgap.migrations.hashing.categories import list_value_spellings
 from dualgap.protocol.records import Dataset, Partition
-from dualgap.rows.row_filter import RowFilter
+from dualgap.rows.row_filter import Condition, RowFilter, list_value_keys
 from dualgap.rows.sampling import ClassLabels
 from dualgap.schema.conditions import Conditions, format_conditions
 from dualgap.schema.specification import ExtraColumns
 from dualgap.storage.digests import Digest, compute_digest
 from dualgap.training.planning import find_partition_classes
-
-ALL_ROWS = RowFilter()
 
 
 class DatasetSelection:
@@ -39,9 +36,9 @@ class DatasetSelection:
             )
         self._extra_label = None if label == labels[0] else label
         self.specification = stored.select_label(label)
-        types = stored.get_column_types()
+        self._types = types = stored.get_column_types()
         self._values = {
-            self.find_attribute(column, "--where"): list_value_spellings(values, types.get(column))
+            self.find_attribute(column, "--where"): list_value_keys(values, types.get(column))
             for column, values in conditions.items()
         }
 
@@ -65,7 +62,8 @@ class DatasetSelection:
             return None
         for column, values in self._values.items():
             if column in columns.attributes:
-                conditions.append((columns.attributes.index(column), values))
+                index = columns.attributes.index(column)
+                conditions.append(Condition(index, values, self._types.get(column), column))
             elif b"" not in values:
                 return None
         if self._extra_label is None:

@@ -1,5 +1,6 @@
 """A job on a selection equals one on separately imported files with the selected rows."""
 
+import dataclasses
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -94,6 +95,7 @@ def test_partition_without_an_unexpired_selected_row_is_omitted(scenario):
     scenario.import_tables([old, new], window="2h")
     scenario.import_selection([old, new], "click", "market == 'de'", window="2h")
     scenario.require_equal_jobs("click", "market=de", half_life="1h")
+    scenario.train_model(where="market=de", expected_partitions=2)
 
 
 @pytest.mark.parametrize("loss", ["logistic", "hinge"])
@@ -116,6 +118,28 @@ def test_extra_label_weights_rows_by_their_sampling_probability(scenario, label,
     version = scenario.require_equal_jobs(label, where)
     metrics = scenario.client.evaluate_version(scenario.name, scenario.name, where=where)
     assert metrics["objective"] == pytest.approx(version.primal, abs=1e-9)
+
+
+def test_sampled_files_need_the_first_label(scenario):
+    client, name, table = scenario.client, scenario.name, create_logs(0)
+    scenario.import_tables([table], negative_sampling_rate=0.25)
+    scenario.train_model(label_column="view", loss="squared")
+    model = client.download_model(name)
+    paths = scenario.write_files([table, table.drop(columns="click"), table.assign(click=2)])
+    actual = evaluate_files(paths[:1], model, negative_sampling_rate=0.25)
+    assert actual["rmse"] == pytest.approx(client.evaluate_version(name, name)["rmse"])
+    for path, message in zip(paths[1:], ["no column 'click'", "has the value 2"], strict=True):
+        with pytest.raises(InvalidInputError, match=message):
+            evaluate_files([path], model, negative_sampling_rate=0.25)
+
+    specification = model.metadata.specification
+    roles = replace(specification.stated_roles, first_label_columns=())
+    metadata = replace(model.metadata, specification=replace(specification, stated_roles=roles))
+    with pytest.raises(InvalidInputError, match="does not record"):
+        evaluate_files(paths[:1], dataclasses.replace(model, metadata=metadata), None, 0.25)
+    options = dualgap.create_job_options(name, (), warm_start=True)
+    with pytest.raises(InvalidInputError, match="the model has the extra label 'view'"):
+        client.submit_job(options, paths[0], negative_sampling_rate=0.25)
 
 
 def test_validation_dataset_has_the_same_selection(scenario):

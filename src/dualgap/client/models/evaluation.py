@@ -11,6 +11,7 @@ from dualgap.model.metrics import report_metrics, validate_calibration_bins
 from dualgap.operations.dataset_evaluation import evaluate_dataset, list_absent_features
 from dualgap.protocol.api import GetDataset, GetVersion, ListCachedBlocks
 from dualgap.protocol.records import Dataset, Version
+from dualgap.rows.value_matches import report_unmatched_values
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.schema.conditions import ALL_ROWS_QUERY, RowQuery
 
@@ -55,7 +56,7 @@ async def evaluate_version(
                     query,
                     cached_keys,
                 )
-                result = await connection.blobs.await_with_servers(evaluation)
+                result, unmatched = await connection.blobs.await_with_servers(evaluation)
             break
         except (MissingBlobError, CollectedError) as error:
             # These reads raise the error of a version or dataset that no longer exists.
@@ -81,6 +82,9 @@ async def evaluate_version(
     columns = label_column, query.group_column, *query.conditions
     if message := dataset.describe_absent_columns(name, columns):
         logger.warning("%s", message)
+    metrics |= report_unmatched_values(unmatched)
     if query.group_column is not None:
-        metrics["groups"] = report_groups(result.metadata, result.groups)
+        types = dataset.specification.get_column_types()
+        column_type = types.get(query.group_column.strip().lower())
+        metrics["groups"] = report_groups(result.metadata, result.groups, column_type)
     return {"version": version.version, **metrics}

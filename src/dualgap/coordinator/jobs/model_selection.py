@@ -21,7 +21,7 @@ async def validate_candidate(term: Term, job: Job) -> None:
         key: await term.reader.read_record(digest, Dataset) for key, digest in job.datasets.items()
     }
     workers = list(term.membership.list_available_nodes("worker").values())
-    metrics = await evaluate_dataset(
+    metrics, _ = await evaluate_dataset(
         term.blobs,
         workers,
         version,

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+import msgspec
 from msgspec.structs import replace
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, find_manifest
@@ -21,11 +22,14 @@ from dualgap.operations.selection_tasks import (
 from dualgap.protocol import transitions
 from dualgap.protocol.intervals import is_expired
 from dualgap.protocol.records import BlockList, Dataset, JobOptions, Partition, Root
-from dualgap.rows.row_filter import RowFilter
+from dualgap.rows.row_filter import ALL_ROWS, RowFilter
 from dualgap.rows.summary import merge_summaries
+from dualgap.rows.value_matches import find_unmatched_values
 from dualgap.runtime.concurrency import get_loop_time, start_shared_task
+from dualgap.schema.conditions import Conditions
 from dualgap.storage.digests import Digest
-from dualgap.training.selection import ALL_ROWS, DatasetSelection, compute_selection_key
+from dualgap.training.planning import require_partition_count
+from dualgap.training.selection import DatasetSelection, compute_selection_key
 
 # The new partitions of a model's dataset wait neither for larger selections nor for any job.
 MAX_INCREMENTAL_FRACTION = 0.25
@@ -43,6 +47,7 @@ class SelectedDatasets(NamedTuple):
 
     datasets: dict[str, Dataset]
     write_sequence: int | None = None
+    unmatched_values: Conditions | None = None
 
 
 @dataclass
@@ -102,6 +107,8 @@ class RowSelector:
         for name in filter(None, (*options.datasets, options.validation_dataset)):
             dataset = await self._term.reader.read_dataset(root, name)
             selections.append(DatasetSelection(name, dataset, options.label_column, options.where))
+        training = [item for item in selections if item.name in options.datasets]
+        require_partition_count(options, (item.dataset for item in training))
         if all(selection.has_all_rows for selection in selections):
             partitions = {item.name: item.dataset.partitions for item in selections}
             yield SelectedDatasets(_create_datasets(selections, partitions))
@@ -117,11 +124,12 @@ class RowSelector:
             async with pending.lock:
                 await self._update_partitions(root, options, selections, pending, may_scan)
                 partitions = pending.partitions
-            _require_rows(
-                [item for item in selections if item.name in options.datasets], partitions
-            )
-            _require_rows(selections[len(options.datasets) :], partitions)
-            yield SelectedDatasets(_create_datasets(selections, partitions), pending.write_sequence)
+            unmatched: Conditions = {}
+            for group in filter(None, (training, selections[len(training) :])):
+                for column, values in _validate_rows(group, partitions, options.where).items():
+                    unmatched[column] = tuple(sorted({*values, *unmatched.get(column, ())}))
+            datasets = _create_datasets(selections, partitions)
+            yield SelectedDatasets(datasets, pending.write_sequence, unmatched)
         finally:
             pending.user_count -= 1
             pending.expiry_time = get_loop_time() + RETENTION_SECONDS
@@ -256,15 +264,21 @@ def _replace_rows(
         dictionary=partition.dictionary if has_rows else "",
         interval_row_counts=rows.interval_row_counts,
         selection_key=key,
+        value_matches=rows.value_matches or msgspec.UNSET,
     )
 
 
-def _require_rows(
-    selections: Sequence[DatasetSelection], partitions: Mapping[str, Sequence[Partition]]
-) -> None:
-    counts = (part.summary.row_count for item in selections for part in partitions[item.name])
-    if selections and not any(counts):
+def _validate_rows(
+    selections: Sequence[DatasetSelection], partitions: _Partitions, conditions: Conditions
+) -> Conditions:
+    """Return the values of conditions that none of the datasets has."""
+    parts = [part for item in selections for part in partitions[item.name]]
+    owner = f"dataset {' or '.join(repr(item.name) for item in selections)}"
+    matches = (item for part in parts for item in part.value_matches or ())
+    unmatched = find_unmatched_values(owner, conditions, matches)
+    if not any(part.summary.row_count for part in parts):
         raise selections[0].create_empty_error()
+    return unmatched
 
 
 def _create_datasets(

@@ -36,9 +36,15 @@ def resolve_extra_columns(
 ) -> ExtraColumns | msgspec.UnsetType:
     """Add the stated columns to the stored ones. A file may lack these if columns are optional."""
     options = request.options
-    if request.model_specification:  # Only an evaluation with conditions reads attributes.
-        used = (schema.find_column(name, "--where") for name in request.condition_columns)
-        return merge_extra_columns(ExtraColumns((), tuple(used)))
+    if request.model_specification:
+        labels, attributes = msgspec.structs.astuple(request.extra_columns)
+        purpose = "--negative-sampling-rate, which describes the first label"
+        return merge_extra_columns(
+            ExtraColumns(
+                tuple(schema.find_column(name, purpose) for name in labels),
+                tuple(schema.find_column(name, "--where") for name in attributes),
+            )
+        )
     columns = merge_extra_columns(
         request.known_specification.extra_columns,
         ExtraColumns(

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from dualgap.errors import InvalidInputError
-from dualgap.formats.source import Batch, Source
+from dualgap.formats.source import NO_EXTRA_COLUMNS, Batch, Source
 from dualgap.formats.tables.columns import (
     check_roles,
     list_absent_columns,
@@ -76,17 +76,17 @@ class TableSource(Source):
         stated = dict.fromkeys(strings, "string") | dict.fromkeys(hashing.numeric_columns, "number")
         names = {*hashing.numeric_columns, *hashing.categorical_columns}
         names.update(list_crossed_columns(hashing))
-        if extra_columns := self.specification.extra_columns:
-            names.update(extra_columns.attributes)
+        attributes = {*(self.specification.extra_columns or NO_EXTRA_COLUMNS).attributes}
+        if model := request.model_specification:
+            attributes = attributes.union(filter(None, [self._group_column])) - names
+            known |= self._infer_directory_types(attributes)
+            known |= {name: item for name, item in model.attribute_types or () if name not in names}
+        names |= attributes
         types = {name: known[name] for name in names if name in known}
         if not request.model_specification and request.options.inferred_types is None:
             unknown = sorted(names.intersection(self._schema.names) - types.keys())
             types |= self.infer_types([name for name in unknown if name not in constants], stated)
-            types |= {
-                name: choose_text_type(list_text_types([strip_leading_zeros(constants[name])]))
-                for name in unknown
-                if constants.get(name, "") not in ("", NULL_TEXT)
-            }
+            types |= self._infer_directory_types(unknown)
         for name in types.keys() & stated.keys():
             types[name] = nest_type(split_type(types[name])[0], stated[name])
         map_paths = request.known_specification.get_map_paths()
@@ -116,6 +116,14 @@ class TableSource(Source):
         """A text file has no structs, so its first rows suffice for a column without a type."""
         is_typed = name in self.specification.get_column_types()
         return is_typed or not {"", NULL_TEXT}.issuperset(self.sample_texts(name))
+
+    def _infer_directory_types(self, names: Iterable[str]) -> dict[str, str]:
+        constants = self._schema.constants
+        return {
+            name: choose_text_type(list_text_types([strip_leading_zeros(constants[name])]))
+            for name in names
+            if constants.get(name, "") not in ("", NULL_TEXT)
+        }
 
     @abstractmethod
     def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:

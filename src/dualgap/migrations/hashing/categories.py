@@ -2,7 +2,6 @@
 
 import re
 import unicodedata
-from collections.abc import Iterable
 from datetime import UTC, datetime
 from decimal import Decimal
 
@@ -81,11 +80,3 @@ def _format_typed_text(text: str, version: HashingVersion) -> str:
     except (ValueError, OverflowError):
         return text
     return f"{instant.replace(tzinfo=None)}{fraction}".removesuffix(" 00:00:00")
-
-
-def list_value_spellings(texts: Iterable[str], column_type: str | None) -> tuple[bytes, ...]:
-    """Return the attribute values that texts name. Only a string is stored as it was written."""
-    spellings = set(texts)
-    if column_type != "string":
-        spellings |= {format_category(text, version=2) for text in spellings}
-    return tuple(sorted(text.encode(errors="surrogateescape") for text in spellings))
