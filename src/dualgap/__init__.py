@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from dualgap.scoring.row_scoring import predict_row as predict_row
     from dualgap.scoring.table_scoring import predict_table as predict_table
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 # Names are imported on first use: every node imports this package, and scikit-learn is optional.
 _EXPORTING_MODULES = {

@@ -64,8 +64,8 @@ def test_metadata_directory_is_refused_at_another_address(tmp_path):
 
 
 def test_data_directory_with_an_unknown_format_version_is_refused_by_name(tmp_path):
-    (tmp_path / NODE_FILE).write_text('{"format_version": 3}')
-    with pytest.raises(FormatVersionError, match="format version 3"):
+    (tmp_path / NODE_FILE).write_text('{"format_version": 99}')
+    with pytest.raises(FormatVersionError, match="format version 99"):
         read_node_id(parse_settings("server", tmp_path))
 
 

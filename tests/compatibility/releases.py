@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-RELEASE_COMMITS = {"0.1.0": "3a6c01a", "0.2.0": "f43e12c", "0.3.0": "5937996"}
+RELEASE_COMMITS = {"0.1.0": "3a6c01a", "0.2.0": "f43e12c", "0.3.0": "5937996", "0.4.0": "8ed01b67"}
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 COMPILE_KERNELS = "from dualgap.solver.warmup import load_kernels; load_kernels()"
 

@@ -1,4 +1,4 @@
-"""The ModelReader of release 0.3.0 pins READER_REQUESTS, their replies and the stored weights."""
+"""Readers of earlier releases pin READER_REQUESTS, their replies and the stored weights."""
 
 import pytest
 
@@ -14,17 +14,17 @@ from tests.compatibility.releases import extract_release
 TABLE = {"site": [f"s{index}" for index in range(10)]}
 
 
-@pytest.fixture
-def call_method(shared_cluster, cache):
-    with ClientProcess(extract_release("0.3.0", cache), shared_cluster.urls) as old_client:
+@pytest.fixture(params=["0.3.0", "0.4.0"])
+def call_method(request, shared_cluster, cache):
+    with ClientProcess(extract_release(request.param, cache), shared_cluster.urls) as old_client:
         yield old_client.call_method
 
 
 @pytest.mark.parametrize("hashing_version", [1, 2, 3])
 def test_old_reader_follows_a_model_of_a_table(
-    shared_cluster, shared_client, call_method, tmp_path, hashing_version
+    shared_cluster, shared_client, call_method, tmp_path, unique_name, hashing_version
 ):
-    name, options = f"old-reader-{hashing_version}", ReadOptions(hashing_version=hashing_version)
+    name, options = unique_name, ReadOptions(hashing_version=hashing_version)
     for seed in range(2):
         shared_client.import_files(name, write_table(tmp_path, seed), options)
         shared_client.train_model(name, name, warm_start=seed > 0)
@@ -54,11 +54,11 @@ def test_old_reader_loads_striped_shards(shared_client, call_method, unique_name
 def test_each_reader_request_is_served_to_the_old_code(
     shared_client, call_method, unique_name, tmp_path
 ):
-    """A reader sends some of them only after an error."""
+    """A reader sends some only after an error. One that follows a model sends the two others."""
     shared_client.import_files(unique_name, write_rows(tmp_path, 0))
     version = shared_client.train_model(unique_name, unique_name)
     replies = call_method("send_reader_requests", unique_name)
-    assert replies.keys() == READER_REQUESTS
+    assert replies.keys() == READER_REQUESTS - {"PollVersion", "GetWeightChanges"}
     assert replies["GetVersion"]["weights"] == version.weights
     assert replies["GetVersion"] in replies["ListVersions"]
     assert replies["FindBlobs"] == [version.weights]
@@ -84,6 +84,7 @@ def test_reader_keeps_its_model_if_a_version_has_a_later_format(
         assert reader.last_error is None
 
 
+@pytest.mark.parametrize("call_method", ["0.3.0"], indirect=True)
 def test_old_reader_keeps_its_model_if_a_version_has_hashing_version_4(
     shared_cluster, shared_client, call_method, unique_name, tmp_path
 ):

@@ -167,4 +167,4 @@ def test_old_node_refuses_an_upgraded_data_directory(tmp_path, python_command, r
         for node in cluster.nodes:
             cluster.start_node(node, python_command, release)
             assert node.process.wait(STOP_TIMEOUT) == 2
-            assert "has format version 2, this release reads 1" in cluster.read_log(node)
+            assert "has format version 3, this release reads" in cluster.read_log(node)

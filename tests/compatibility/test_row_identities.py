@@ -8,7 +8,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.rows.feature_sketch import sketch_features
 from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.mixed_cluster import MixedCluster
-from tests.compatibility.releases import RELEASE_COMMITS, extract_release
+from tests.compatibility.releases import extract_release
 from tests.helpers import wait_until
 from tests.ingest.support import LINES, write_content, write_lines
 
@@ -20,7 +20,7 @@ FILES = {
 }
 
 
-@pytest.mark.parametrize("release", RELEASE_COMMITS)
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_stored_rows_count_once_after_an_upgrade(tmp_path, cache, release):
     def count_trained_rows(dataset):
         client.train_model(dataset, dataset, l2=1.0)
@@ -65,3 +65,25 @@ def test_stored_rows_count_once_after_an_upgrade(tmp_path, cache, release):
         assert count_trained_rows("overlap") == 1300
         log = cluster.read_log(*cluster.list_nodes("coordinator"))
         assert log.count("partitions_hashed") == len(FILES) + 1
+
+
+def test_reordered_copy_of_rows_that_0_4_0_stored_is_refused(tmp_path, cache):
+    python_command = extract_release("0.4.0", cache)
+    original = write_content(tmp_path / "original", b"".join(LINES))
+    reordered = write_content(tmp_path / "reordered", b"".join(LINES[::-1]))
+    with (
+        MixedCluster(tmp_path, {"server": 1, "coordinator": 1, "worker": 1}) as cluster,
+        ClientProcess(python_command, cluster.urls) as old_client,
+        Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client,
+    ):
+        for node in cluster.nodes:
+            cluster.start_node(node, python_command)
+        wait_until(lambda: len(old_client.call_method("get_status")["nodes"]) == 3)
+        old_client.call_method("import_files", "log", original)
+        cluster.stop_nodes(cluster.nodes)
+        cluster.start_current_release(cluster.nodes)
+
+        assert client.import_files("log", original).skipped
+        wait_until(lambda: client.get_dataset("log").partitions[0].row_identity.overlap_keys)
+        with pytest.raises(InvalidInputError, match="in another order"):
+            client.import_files("log", reordered)

@@ -42,6 +42,8 @@ def wait_for_rounds(client, job_id):
         ("0.2.0", 3, 5),
         ("0.3.0", 0, 2),
         ("0.3.0", 3, 3),
+        ("0.4.0", 0, 2),
+        ("0.4.0", 3, 3),
     ],
 )
 def test_upgrade_keeps_data_jobs_and_readers(
@@ -101,9 +103,10 @@ def test_upgrade_keeps_data_jobs_and_readers(
         wait_until(lambda: client.get_status().under_replicated_blob_count == 0, "replication")
 
 
-def test_local_cluster_is_stopped_before_its_upgrade(tmp_path, cache):
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_local_cluster_is_stopped_before_its_upgrade(tmp_path, cache, release):
     directory = tmp_path / "cluster"
-    old_command = (*extract_release("0.3.0", cache), "-m", "dualgap")
+    old_command = (*extract_release(release, cache), "-m", "dualgap")
     start_command = (*old_command, "cluster", "start", "--workers=1", f"--directory={directory}")
     subprocess.run(start_command, check=True)
     try:
@@ -115,4 +118,4 @@ def test_local_cluster_is_stopped_before_its_upgrade(tmp_path, cache):
         assert client.list_datasets() == {}
     result = subprocess.run(start_command, capture_output=True, text=True)
     assert result.returncode == 2
-    assert "has format version 2, this release reads 1" in result.stderr
+    assert "has format version 3, this release reads" in result.stderr

@@ -10,7 +10,7 @@ from dualgap.protocol.api import GetClusterTag
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.frames import ERROR, HEADER, REPLY, REQUEST, encode_header
 from dualgap.transport.messages import encode_request
-from dualgap.transport.versions import PROTOCOL_VERSION, READER_PROTOCOL_VERSION
+from dualgap.transport.versions import PROTOCOL_VERSION, READER_PROTOCOL_VERSIONS
 from tests.transport.echo_service import TIMEOUT, Echo, open_network, open_service, run_on_uvloop
 
 
@@ -47,8 +47,8 @@ async def test_caller_names_the_side_that_must_be_upgraded(version, error_type, 
     ("version", "request_", "expected_version", "expected_kind"),
     [
         (1, GetClusterTag(), PROTOCOL_VERSION, ERROR),
-        (READER_PROTOCOL_VERSION, GetClusterTag(), READER_PROTOCOL_VERSION, REPLY),
-        (READER_PROTOCOL_VERSION, Echo(b""), READER_PROTOCOL_VERSION, ERROR),
+        *((version, GetClusterTag(), version, REPLY) for version in READER_PROTOCOL_VERSIONS),
+        *((version, Echo(b""), version, ERROR) for version in READER_PROTOCOL_VERSIONS),
         (PROTOCOL_VERSION, GetClusterTag(), PROTOCOL_VERSION, REPLY),
         (PROTOCOL_VERSION + 1, Echo(b""), PROTOCOL_VERSION, ERROR),
     ],

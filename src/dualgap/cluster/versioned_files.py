@@ -8,8 +8,8 @@ import msgspec
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.runtime.output_files import open_output
 
-# Version 2 adds only optional fields. It keeps releases up to 0.3.0 out of an upgraded directory.
-DIRECTORY_FORMAT_VERSION = 2
+# Versions 2 and 3 add only optional fields. They keep earlier releases out of a directory.
+DIRECTORY_FORMAT_VERSION = 3
 
 
 class VersionedRecord(msgspec.Struct, kw_only=True):

@@ -27,7 +27,7 @@ from dualgap.transport.messages import encode_error, serve_request_in_parts
 from dualgap.transport.peer_users import find_peer_user_id, is_trusted_user
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import describe_peer, get_peer_access
-from dualgap.transport.versions import PROTOCOL_VERSION, READER_PROTOCOL_VERSION
+from dualgap.transport.versions import PROTOCOL_VERSION, READER_PROTOCOL_VERSIONS
 
 LISTEN_BACKLOG = 4096
 FIRST_BYTE_TIMEOUT_SECONDS = 60.0
@@ -201,8 +201,8 @@ async def open_listener(
         transport: asyncio.Transport, data: bytes
     ) -> asyncio.Protocol | _IncomingConnection | None:
         is_http = data[0] != MAGIC[0]
-        has_reader_version = data.startswith(MAGIC + bytes([READER_PROTOCOL_VERSION]))
-        version = READER_PROTOCOL_VERSION if has_reader_version else PROTOCOL_VERSION
+        versions = (n for n in READER_PROTOCOL_VERSIONS if data.startswith(MAGIC + bytes([n])))
+        version = next(versions, PROTOCOL_VERSION)
         if is_owner_only and not is_trusted_user(user_id := find_peer_user_id(transport)):
             return None if user_id is None else _RefusedConnection(user_id, is_http, version)
         if is_http:

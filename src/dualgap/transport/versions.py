@@ -8,15 +8,15 @@ so that one node of a later release cannot end the leader or its jobs.
 
 from dualgap.errors import DualgapError, OutdatedProgramError, ProtocolVersionError
 
-PROTOCOL_VERSION = 3
-# The version of all releases up to 0.3.0. Their callers derive no such error, so a node answers
-# them in their version, and refuses each request except those of a ModelReader.
-READER_PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 4
+# The versions of the releases up to 0.3.0, and of 0.4.0. A node answers their callers in their
+# version, and refuses each request except those of a ModelReader.
+READER_PROTOCOL_VERSIONS = 2, 3
 # These requests change nothing. They, their replies and the records of storage/weights.py must stay
-# readable by release 0.3.0, which tests/compatibility/test_old_readers.py runs.
+# readable by those releases, which tests/compatibility/test_old_readers.py runs.
 READER_REQUESTS = frozenset(
     ["GetClusterTag", "GetVersion", "ListVersions", "GetServerSet", "FindBlobs", "ReadExtents"]
-)
+) | {"PollVersion", "GetWeightChanges"}  # Since release 0.4.0.
 # What the nodes of those releases send to a coordinator that they do not need.
 PROBE_REQUESTS = frozenset(["GetIdentity", "CountReachableNodes", "GetKnownRecord"])
 
