@@ -38,7 +38,7 @@ Both refusals stopped `examples/pipeline.sh` in the hour in which a column appea
 | Case | Decision |
 |---|---|
 | The holdout lacks a feature | It is missing, as in the older training rows and in a scored file without the column. `evaluate` reports it. Reading the stored files again under `--replace` was rejected, because the same command would backfill a whole training window |
-| The holdout has an unknown feature | A validation accepts it. Its keys collide as unseen values of any column do, and the job only ranks penalties. `evaluate --dataset` still refuses it, because a release gate must see the metrics of serving |
+| The holdout has an unknown feature | A validation accepted it, until [a model tester showed wrong holdout losses](bugs/bug-holdout-column-gets-colliding-weights.md). The reasoning was this. Its keys collide as unseen values of any column do, and the job only ranks penalties. `evaluate --dataset` still refuses it, because a release gate must see the metrics of serving |
 | Two training datasets differ in their columns | Accepted if their event times do not overlap, because they then share no row |
 
 ## Open

@@ -19,6 +19,17 @@ an evaluation encodes the selected rows as blocks, as a job does when it loads t
 | Keep only the evaluator that decodes rows | Every plain evaluation and holdout would lose the kernels |
 | Scan all rows with the kernels, and mask the margins | A small market would cost as much as the dataset, and the weights of an extra label need two labels |
 
+The cost is the encoding. These are seconds of `evaluate_version` on 3e6 generated log rows, with one worker of two threads, in three alternating runs on a shared machine.
+
+| Evaluation | Release 0.4.0 | Now |
+|---|---|---|
+| All rows | 0.98, 0.89, 0.90 | 0.89, 0.88, 0.96 |
+| `--where market=se`, 2% of the rows | 0.59, 0.40, 0.41 | 0.71, 0.74, 0.81 |
+| `--where market=us`, 40% | 1.08, 0.90, 0.90 | 1.34, 1.38, 1.57 |
+| An extra label | 1.82, 1.58, 1.62 | 2.10, 2.19, 2.38 |
+| `--group-by market` | 2.23, 1.92, 2.21 | 1.31, 1.58, 1.57 |
+| For comparison, a job's scan for both markets | 1.51, 1.31, 1.47 | 1.30, 1.52, 1.52 |
+
 `tests/client/datasets/test_random_selections.py` draws the window, conditions, label, loss, sampling, decay, a holdout and each file's format together. It compares jobs with cold jobs on plain files,
 and holdout losses and evaluations with pandas.
 
