@@ -30,12 +30,14 @@ if [[ -n $later_job ]]; then
   exit 0
 fi
 
+"${run_state[@]}" wait bids-staging
 dualgap import "$window" --dataset bids --replace --max-invalid-rows 10 \
   "${columns[@]}" "${features[@]}"
 # A new column appears in the holdout first, which may have only the features of the model.
 trained_features=$("${run_state[@]}" features bids)
 mapfile -t features <<<"$trained_features"
 dualgap import "$holdout" --dataset bids-holdout --replace "${columns[@]}" "${features[@]}"
+"${run_state[@]}" check-holdout "$holdout" bids
 
 job_id=$("${run_state[@]}" job-id "bids-$run_id" bids bids-holdout)
 
@@ -53,11 +55,12 @@ metrics=$(
 )
 python3 "$(dirname "$0")/release_gate.py" 0.6 <<<"$metrics"
 
-# Releasing a job for the second time would undo a rollback.
+# With --if-newer, a rollback holds until there are newer rows, and older rows are never released.
 release=$("${run_state[@]}" release "$job_id" bids)
 if [[ -z $release ]]; then
-  dualgap promote --model bids --from "bids-staging:$version"
+  dualgap promote --model bids --from "bids-staging:$version" --if-newer
   release=$("${run_state[@]}" release "$job_id" bids)
+  [[ -n $release ]] || exit 0
 fi
 # The version is retained until `dualgap version unpin`. `dualgap model load` reads the file.
 dualgap version pin --model bids --version "$release"

@@ -20,6 +20,8 @@ def is_calibrated(parts: list[dict[str, float]], tolerance: float, deviation_cou
 if __name__ == "__main__":
     metrics = json.load(sys.stdin)
     bins = metrics["calibration_bins"]
+    if metrics["auc"] is None:
+        sys.exit("validation failed: the holdout has only one class, so it has no AUC")
     if metrics["auc"] < float(sys.argv[1]):
         sys.exit(f"validation failed: auc={metrics['auc']}")
     if not is_calibrated(bins, tolerance=0.02, deviation_count=3):

@@ -8,17 +8,21 @@
 # and repeat a run that has failed. A repetition with the same rows releases nothing twice.
 set -euo pipefail
 
-# Runs on this machine wait for each other, so that an older model is never released last.
+# Runs share a dataset and a staging model, so those on this machine wait for each other.
 exec {lock_descriptor}>>"${TMPDIR:-/tmp}/dualgap-retrain-$UID.lock"
 flock "$lock_descriptor"
 
 files=("$1"/*.tsv)
 run_state=(python3 "$(dirname "$0")/run_state.py")
+"${run_state[@]}" wait hourly-staging
 
 # Only new and corrected files are parsed, and the oldest hour expires in the same commit.
 dualgap import "${files[@]:0:${#files[@]}-1}" --dataset hourly-window --overwrite \
   --time-column time --window "${2:-24h}" --label-column clicked --features 65536 \
   --feature-columns price,site,advertiser,country,device --numeric-columns price
+
+# After a file has been withdrawn, the newest one may be among the training rows.
+"${run_state[@]}" check-holdout "${files[-1]}" hourly-window
 
 # The first run starts cold. A repeated run attaches to its job, unless the rows have changed.
 job_id=$("${run_state[@]}" job-id "hourly-$(basename "${files[-1]}" .tsv)" hourly-window)
@@ -35,8 +39,8 @@ metrics=$(
 )
 python3 "$(dirname "$0")/release_gate.py" "${3:-0.6}" <<<"$metrics"
 
-# Releasing a job for the second time would undo a rollback.
+# With --if-newer, a rollback holds until there are newer rows, and older rows are never released.
 release=$("${run_state[@]}" release "$job_id" hourly)
 if [[ -z $release ]]; then
-  dualgap promote --model hourly --from "hourly-staging:$version"
+  dualgap promote --model hourly --from "hourly-staging:$version" --if-newer
 fi

@@ -2,9 +2,11 @@
 
 Usage: DUALGAP_CLUSTER=URL run_state.py QUERY ARGUMENT...
 
-job-id RUN DATASET...    RUN, or RUN+2 and so on once the rows have changed or the job has failed
-release JOB_ID MODEL     The retained version of MODEL that the job has trained, if any
-later-job RUN MODEL LOG  A job of a later run that has been released as MODEL, if any
+job-id RUN DATASET...       RUN, or RUN+2 and so on once the rows have changed or the job has failed
+release JOB_ID MODEL        The retained version of MODEL that the job has trained, if any
+later-job RUN MODEL LOG     A job of a later run that has been released as MODEL, if any
+check-holdout PATH DATASET  Exits with 1 unless PATH has rows, and DATASET has none of its files
+wait MODEL                  Waits for the job of MODEL that a killed run has left active, if any
 features DATASET         The import options for the features that have had values, one per line
 
 Each attempt appends its RUN to the file LOG. A run is later if its first line is.
@@ -20,6 +22,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from dualgap import Client
+from dualgap.errors import DualgapError
 from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.records import Dataset, Job, Partition
 
@@ -65,7 +68,28 @@ def collect_identities(partitions: tuple[Partition, ...]) -> set[str]:
 
 
 def find_release(client: Client, job_id: str, model: str) -> str:
-    return str(list_releases(client, model).get(job_id, ""))
+    """The latest version counts too if an earlier attempt has trained it on the same rows."""
+    versions = (item for item in client.list_versions() if item.model == model)
+    # A loaded version has no manifest, and may have the job id of another cluster.
+    releases = {item.job: item.version for item in versions if item.manifest}
+    digests = {job.options.job_id: job.partition_digests for job in client.list_jobs()}
+    latest_id = max(releases, key=releases.__getitem__, default="")
+    has_same_rows = digests.get(job_id) and digests[job_id] == digests.get(latest_id)
+    if has_same_rows and is_job_of(latest_id, {remove_attempt(job_id)}):
+        job_id = latest_id
+    return str(releases.get(job_id, ""))
+
+
+def wait_for_model(client: Client, model: str) -> str:
+    jobs = [job for job in client.list_jobs() if job.is_active and job.options.model == model]
+    return " ".join(client.wait_for_job(job.options.job_id).state for job in jobs)
+
+
+def check_holdout(client: Client, path: str, dataset: str) -> str:
+    result = client.import_files(dataset, path, dry_run=True)
+    if result.skipped or result.deleted or result.expired_file_count or not result.added:
+        sys.exit(f"validation failed: {path} is empty, or not newer than dataset {dataset}")
+    return ""
 
 
 def find_later_job(client: Client, run: str, model: str, log_path: str) -> str:
@@ -87,7 +111,11 @@ def find_later_job(client: Client, run: str, model: str, log_path: str) -> str:
 
 
 def is_job_of(job_id: str, runs: set[str]) -> bool:
-    return job_id in runs or re.sub(r"\+\d+$", "", job_id) in runs
+    return job_id in runs or remove_attempt(job_id) in runs
+
+
+def remove_attempt(job_id: str) -> str:
+    return re.sub(r"\+\d+$", "", job_id)
 
 
 def list_releases(client: Client, model: str) -> dict[str, int]:
@@ -109,8 +137,15 @@ QUERIES: dict[str, Callable[..., str]] = {
     "job-id": choose_job_id,
     "release": find_release,
     "later-job": find_later_job,
+    "check-holdout": check_holdout,
+    "wait": wait_for_model,
     "features": format_feature_options,
 }
 tls_directory = os.environ.get("DUALGAP_TLS_DIRECTORY") or None
-with Client(os.environ["DUALGAP_CLUSTER"], tls_directory=tls_directory) as cluster_client:
-    print(QUERIES[sys.argv[1]](cluster_client, *sys.argv[2:]))
+try:
+    with Client(os.environ["DUALGAP_CLUSTER"], tls_directory=tls_directory) as cluster_client:
+        if answer := QUERIES[sys.argv[1]](cluster_client, *sys.argv[2:]):
+            print(answer)
+except DualgapError as error:
+    print(f"run_state.py: {error}", file=sys.stderr)
+    sys.exit(error.exit_status)

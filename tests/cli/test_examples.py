@@ -14,9 +14,10 @@ import pytest
 from scipy.special import logit
 from sklearn.metrics import log_loss
 
-from dualgap import ModelReader, load_model, predict_table
+from dualgap import ModelReader, create_job_options, load_model, predict_table
 from dualgap.errors import NotCertifiedError
 from tests.client.problems import create_problem
+from tests.coordinator.web.helpers import ENDLESS_OPTIONS
 from tests.files.object_stores import bucket as bucket
 from tests.helpers import EXAMPLES, wait_until
 
@@ -162,10 +163,20 @@ def test_sliding_window_from_raw_logs_to_rollback(
         wait_until(lambda: score_requests() == first | {"version": 3})
 
     retrain_model(hour_count=0, min_auc=0.6)
+    shared_client.delete_model("hourly-staging")
+    retrain_model(hour_count=0, min_auc=0.6)
+    holdout = (logs / "hour-0005.tsv").rename(tmp_path / "withdrawn.tsv")
+    job_count = len(shared_client.list_jobs())
+    retrain_model(hour_count=0, min_auc=0.6, exit_status=1)
+    assert len(shared_client.list_jobs()) == job_count
+    holdout.rename(logs / "hour-0005.tsv")
     assert shared_client.get_version("hourly").version == 3
     remove_last_row(logs / "hour-0003.tsv")
     retrain_model(hour_count=0, min_auc=0.6)
     assert shared_client.download_model("hourly").metadata.row_count == 4 * 5000 - 1
+    shared_client.delete_model("hourly-staging")
+    retrain_model(hour_count=0, min_auc=0.6)
+    assert shared_client.get_version("hourly").version == 4
 
 
 def test_job_id_changes_after_an_uncertified_job(environment, shared_client, unique_name):
@@ -223,6 +234,32 @@ def test_log_overrides_the_job_order_only_if_it_precedes_the_job(
     assert start_attempt(second_run) == ("" if is_log_complete else first_run)
 
 
+def query_run_state(environment, *arguments):
+    command = [sys.executable, EXAMPLES / "run_state.py", *arguments]
+    return subprocess.check_output(command, env=environment, text=True).strip()
+
+
+def test_loaded_version_is_no_release_of_the_job_with_its_id(
+    environment, shared_client, unique_name, tmp_path
+):
+    shared_client.import_matrix(unique_name, *create_problem())
+    job_id = shared_client.train_model(unique_name, unique_name).job
+    shared_client.export_model(unique_name, tmp_path / "model.npz")
+    served = f"{unique_name}-served"
+    assert shared_client.upload_model(served, tmp_path / "model.npz").job == job_id
+    assert query_run_state(environment, "release", job_id, served) == ""
+    shared_client.promote_version(served, unique_name, if_newer=True)
+    assert query_run_state(environment, "release", job_id, served) == "2"
+
+
+def test_run_waits_for_the_job_of_a_killed_run(environment, shared_client, unique_name):
+    shared_client.import_matrix(unique_name, *create_problem())
+    options = create_job_options(unique_name, unique_name, timeout=5, **ENDLESS_OPTIONS)
+    shared_client.submit_job(options)
+    query_run_state(environment, "wait", unique_name)
+    assert not shared_client.get_job(options.job_id).job.is_active
+
+
 def test_python_page_runs():
     page = (EXAMPLES.parent / "docs" / "python.md").read_text()
     blocks = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
@@ -250,6 +287,13 @@ def test_release_gate_refuses_a_miscalibrated_total_bin_or_group(
     command = [sys.executable, EXAMPLES / "release_gate.py", "0.7"]
     result = subprocess.run(command, input=json.dumps(metrics), capture_output=True, text=True)
     assert (result.returncode == 0) == is_released == ("validation failed" not in result.stderr)
+
+
+def test_release_gate_names_a_holdout_without_clicks():
+    metrics = json.dumps({"auc": None, "calibration_bins": []})
+    command = [sys.executable, EXAMPLES / "release_gate.py", "0.7"]
+    result = subprocess.run(command, input=metrics, capture_output=True, text=True)
+    assert result.returncode == 1 and "only one class" in result.stderr
 
 
 def test_markets_get_their_own_models(run_program, shared_client, tmp_path):

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from dualgap import Client, LocalCluster, ReadOptions
+from dualgap.cli.main import main
 from dualgap.errors import ConflictError
 from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.input_files import write_rows, write_table
@@ -119,3 +120,25 @@ def test_local_cluster_is_stopped_before_its_upgrade(tmp_path, cache, release):
     result = subprocess.run(start_command, capture_output=True, text=True)
     assert result.returncode == 2
     assert "has format version 3, this release reads" in result.stderr
+
+
+def test_repeated_command_attaches_to_the_table_job_of_an_earlier_release(tmp_path, cache):
+    python_command, path = extract_release("0.3.0", cache), write_table(tmp_path, 0)
+    with (
+        MixedCluster(tmp_path, {"server": 1, "coordinator": 1, "worker": 1}) as cluster,
+        Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client,
+    ):
+        for node in cluster.nodes:
+            cluster.start_node(node, python_command)
+        arguments = (
+            "train",
+            str(path),
+            "--model=ctr",
+            "--job-id=run",
+            f"--cluster={cluster.urls[0]}",
+        )
+        subprocess.run([*python_command, "-m", "dualgap", *arguments], check=True)
+        cluster.stop_nodes(cluster.nodes)
+        cluster.start_current_release(cluster.nodes)
+        assert main(list(arguments)) == 0
+        assert [job.options.job_id for job in client.list_jobs()] == ["run"]

@@ -3,6 +3,7 @@
 import argparse
 
 from dualgap.cli.client_options import add_client_arguments, create_client
+from dualgap.cli.progress import print_message
 from dualgap.cli.version import print_version
 from dualgap.errors import InvalidInputError
 
@@ -16,6 +17,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="MODEL:VERSION",
         help="VERSION is a number or certified",
     )
+    parser.add_argument(
+        "--if-newer",
+        action="store_true",
+        help="keep the latest version if the source has older rows, or if it would undo a rollback",
+    )
     add_client_arguments(parser)
 
 
@@ -24,5 +30,10 @@ def run_command(arguments: argparse.Namespace) -> None:
     if not (source_model and selector):
         raise InvalidInputError(f"--from {arguments.source!r} is not MODEL:VERSION")
     with create_client(arguments) as client:
-        version = client.promote_version(arguments.model, source_model, selector)
+        source = client.get_version(source_model, selector) if arguments.if_newer else None
+        version = client.promote_version(
+            arguments.model, source_model, selector, if_newer=arguments.if_newer
+        )
+    if source and source.weights != version.weights:
+        print_message(f"{arguments.source} has no newer rows, so it was not promoted")
     print_version(version, arguments.json)

@@ -23,7 +23,7 @@ from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.selections import warn_of_absent_columns
 from dualgap.client.datasets.sources import Listing
-from dualgap.client.datasets.submissions import submit_with_sources
+from dualgap.client.datasets.submissions import find_job, submit_with_sources
 from dualgap.client.datasets.table_mirrors import get_snapshot
 from dualgap.client.datasets.worker_sources import WorkerFiles
 from dualgap.client.jobs import (
@@ -325,6 +325,7 @@ class Client:
             self._add_job_specification(read_options, options), options
         )
         read_options, options = select_extra_label(read_options, options)
+        read_options = self._add_job_hashing_version(read_options, options.job_id)
         if not options.datasets:
             refuse_sampled_extra_label(read_options, negative_sampling_rate)
         files, previous_partitions = list_locations(files), tuple[Partition, ...]()
@@ -394,10 +395,19 @@ class Client:
         return self._send_read(api.ListVersions(model))
 
     def promote_version(
-        self, model: str, source_model: str, version: int | str = "certified"
+        self,
+        model: str,
+        source_model: str,
+        version: int | str = "certified",
+        *,
+        if_newer: bool = False,
     ) -> Version:
-        """Publish a certified version of source_model as the next version of model."""
-        return self._send_write(api.PromoteVersion(model, source_model, str(version)))
+        """Publish a certified version of source_model as the next version of model.
+
+        With if_newer, return model's latest version instead if the source has older rows, or if it
+        would undo a rollback.
+        """
+        return self._send_write(api.PromoteVersion(model, source_model, str(version), if_newer))
 
     def pin_version(self, model: str, version: int | str, is_pinned: bool = True) -> Version:
         """Exempt a certified version from retention, or with is_pinned=False subject it again."""
@@ -557,6 +567,21 @@ class Client:
             from dualgap.client.models.downloads import download_model
 
         return self._run_coroutine(download_model(self._connection, model, str(version)))
+
+    def _add_job_hashing_version(self, options: ReadOptions, job_id: str) -> ReadOptions:
+        """A known job has the default hashing version of the release that submitted it."""
+        if options.hashing_version or not (
+            job := self._run_coroutine(find_job(self._connection, job_id))
+        ):
+            return options
+        with delay_forks():
+            from dualgap.client.models.downloads import read_training_rows
+
+        with suppress(NotFoundError):  # No retained version has the plan.
+            rows = self._run_coroutine(read_training_rows(self._connection, job.head))
+            if hashing := rows.specification.hashing:
+                return structs.replace(options, hashing_version=hashing.version)
+        return options
 
     def _add_job_specification(self, options: ReadOptions, job: JobOptions) -> ReadOptions:
         """The validation dataset supplies the features, but not the targets of sparse rows."""

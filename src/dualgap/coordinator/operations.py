@@ -14,6 +14,7 @@ from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
 from dualgap.coordinator.jobs.job_planning import read_stored_index, write_initial_manifest
 from dualgap.coordinator.jobs.row_selection import RowSelector, SelectedDatasets
 from dualgap.coordinator.state.change_log import log_change
+from dualgap.coordinator.state.releases import plan_release
 from dualgap.coordinator.state.root_writer import Transition
 from dualgap.coordinator.state.term import Term
 from dualgap.coordinator.submission_queue import PENDING_SECONDS
@@ -295,11 +296,12 @@ class Operations:
 
     async def promote_version(self, request: api.PromoteVersion) -> Version:
         source = request.source_model, request.selector, self._term.context.get_wall_time()
-        return await self._commit_version(
-            request,
-            lambda root: transitions.promote_version(root, request.model, *source),
-            request.model,
+        transition = (
+            await plan_release(self._term, request)
+            if request.if_newer
+            else lambda root: transitions.promote_version(root, request.model, *source)
         )
+        return await self._commit_version(request, transition, request.model)
 
     async def add_version(self, request: api.AddVersion) -> Version:
         version, now = request.version, self._term.context.get_wall_time()

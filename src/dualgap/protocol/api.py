@@ -329,6 +329,7 @@ class PromoteVersion(Change[Version], frozen=True):
     model: str
     source_model: str
     selector: str
+    if_newer: bool = False
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("model", self.model)]

@@ -412,6 +412,7 @@ class ModelRecord(msgspec.Struct, frozen=True):
     promoted from, or "file" if it was loaded. last_unpinned does not retain its version's blobs.
     has_deleted_job means that the model was deleted after its last job ended.
     is_protected and retained_count are set by `model protect` and `model retain`.
+    last_release is the number of the last version that `promote --if-newer` has published.
     """
 
     next_version: int = 1
@@ -421,6 +422,7 @@ class ModelRecord(msgspec.Struct, frozen=True):
     has_deleted_job: bool = False
     is_protected: bool = False
     retained_count: int = 0
+    last_release: int = 0
 
 
 class LastRestore(msgspec.Struct, frozen=True):
@@ -448,7 +450,7 @@ class Root(msgspec.Struct, frozen=True):
     of the other known nodes. All three are empty with SQLite.
     """
 
-    record_version: ClassVar[int] = 3
+    record_version: ClassVar[int] = 4
     sequence: int = 0
     epoch: int = 0
     leader: str = ""

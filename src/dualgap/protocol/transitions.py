@@ -346,7 +346,7 @@ def promote_version(
     root: Root, model: str, source_model: str, selector: str, committed_at: float
 ) -> Root:
     try:
-        source = _get_certified_version(root, source_model, selector)
+        source = get_certified_version(root, source_model, selector)
     except (CollectedError, NotFoundError):
         # A rollback can remove its own source from retention, and must be repeatable. Only a
         # number names the same version each time.
@@ -357,6 +357,14 @@ def promote_version(
             return root
         raise
     return add_version(root, model, source, committed_at, f"{source_model}:{selector}")
+
+
+def release_version(root: Root, model: str, source: Version, committed_at: float) -> Root:
+    """Promote source as model's last_release."""
+    selector = str(source.version)
+    root = promote_version(root, model, source.model, selector, committed_at)
+    record = root.models[model]
+    return _set_model(root, model, replace(record, last_release=record.next_version - 1))
 
 
 def add_version(
@@ -387,7 +395,7 @@ def publish_version(root: Root, model: str, source: Version, committed_at: float
 def get_pin_target(root: Root, model: str, selector: str, is_pinned: bool) -> Version:
     """Unpinning can be repeated after retention has removed the version."""
     try:
-        return _get_certified_version(root, model, selector)
+        return get_certified_version(root, model, selector)
     except CollectedError:
         unpinned = root.models[model].last_unpinned
         if is_pinned or unpinned is None or unpinned.version != int(selector):
@@ -468,7 +476,7 @@ def _set_model(root: Root, model: str, record: ModelRecord) -> Root:
     return replace(root, models={**root.models, model: record})
 
 
-def _get_certified_version(root: Root, model: str, selector: str) -> Version:
+def get_certified_version(root: Root, model: str, selector: str) -> Version:
     version = get_version(root, model, selector)
     if not version.certified:
         raise ConflictError(f"version {version.version} of model {model!r} is not certified")
@@ -491,18 +499,18 @@ def _store_version(root: Root, version: Version) -> Root:
     record = get_model(root, version.model)
     assert version.version in (record.next_version - 1, record.next_version)
     versions = [other for other in record.versions if other.version < version.version] + [version]
-    retained = tuple(_apply_retention(versions, record.retained_count))
+    retained = tuple(_apply_retention(versions, record))
     record = replace(record, next_version=version.version + 1, versions=retained, head_origin="")
     return _set_model(root, version.model, record)
 
 
-def _apply_retention(versions: list[Version], retained_count: int) -> Iterator[Version]:
+def _apply_retention(versions: list[Version], record: ModelRecord) -> Iterator[Version]:
     certified = [version.version for version in reversed(versions) if version.certified]
     recent = [version.version for version in versions[-RETAINED_RECENT_VERSIONS:]]
     for version in versions:
         if version.pinned or version.version in recent + certified[:RETAINED_CERTIFIED_VERSIONS]:
             yield version
-        elif version.version in certified[:retained_count]:
+        elif version.version in (*certified[: record.retained_count], record.last_release):
             # Until its weights are migrated, a version of release 0.1.0 needs its shards.
             is_releasable = bool(version.manifest and version.weights)
             yield replace(version, is_weights_only=is_releasable)

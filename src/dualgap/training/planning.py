@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
@@ -244,8 +245,10 @@ def _remove_sketches(partition: Partition) -> Partition:
     """The next job inherits a selection's partitions from the plan, and needs their features."""
     sketch = partition.summary.feature_sketch if partition.selection_key else UNKNOWN_SKETCH
     summary = replace(partition.summary, feature_sketch=sketch)
-    identity = partition.row_identity and replace(partition.row_identity, anchors=b"")
-    return replace(partition, summary=summary, row_identity=identity)
+    identity = partition.row_identity and replace(
+        partition.row_identity, anchors=b"", overlap_keys=None
+    )
+    return replace(partition, summary=summary, row_identity=identity, byte_digest=UNSET)
 
 
 def _has_obsolete_correction(plan: Plan) -> bool:

@@ -1,0 +1,86 @@
+"""`promote --if-newer` releases no older rows, and does not undo a rollback."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from dualgap import ReadOptions
+from dualgap.cli.main import main
+
+START_TIME = np.datetime64("2026-01-05T00", "s")
+
+
+@pytest.fixture
+def train_model(shared_client, unique_name):
+    """Return a new staging model for each call, so that no retention links the calls."""
+    names = (f"{unique_name}-{index}" for index in range(100))
+
+    def train_model(*hours, row_count=40):
+        name = next(names)
+        for hour in hours:
+            columns = {
+                "label": np.arange(row_count) % 2,
+                "user": [f"{hour}/{index}" for index in range(row_count)],
+                "time": np.full(row_count, START_TIME + 3600 * hour),
+            }
+            options = ReadOptions(time_column="time", feature_count=1024)
+            shared_client.import_table(name, pa.table(columns), options, name=f"hour-{hour}")
+        shared_client.train_model(name, name)
+        return name
+
+    return train_model
+
+
+@pytest.fixture
+def is_released(shared_client, unique_name):
+    def is_released(source):
+        version = shared_client.promote_version(unique_name, source, if_newer=True)
+        assert version == shared_client.get_version(unique_name)
+        return version.job == shared_client.get_version(source).job
+
+    return is_released
+
+
+def test_older_rows_are_not_released_last(train_model, is_released):
+    assert is_released(train_model(1, 2))
+    assert not is_released(train_model(0, 1))
+    assert is_released(train_model(1, 2, row_count=41))
+    assert is_released(train_model(1, 2))
+
+
+def test_rollback_holds_until_there_are_newer_rows(
+    shared_cluster, shared_client, unique_name, train_model, is_released, capsys
+):
+    first, second, bad = train_model(0), train_model(0, 1), train_model(1, 2)
+    assert all(map(is_released, (first, second, bad)))
+    for source in [first, second] * 4:
+        rollback = shared_client.promote_version(unique_name, source)
+    shared_client.delete_model(bad)
+    shared_client.delete_dataset(bad)
+    repeated = train_model(1, 2)
+    command = f"promote --model {unique_name} --from {repeated}:certified --if-newer"
+    assert main([*command.split(), "--cluster", shared_cluster.url]) == 0
+    assert "has no newer rows" in capsys.readouterr().err
+    assert not is_released(train_model(2))
+    assert not is_released(train_model(1, row_count=41))
+    assert shared_client.get_version(unique_name) == rollback
+    assert is_released(train_model(2, 3))
+
+
+def test_rollback_holds_if_no_promotion_had_the_option(
+    shared_client, unique_name, train_model, is_released
+):
+    good, bad = train_model(0), train_model(0, 1)
+    for source in good, bad, good:
+        shared_client.promote_version(unique_name, source)
+    assert not is_released(bad)
+    assert is_released(train_model(0, 1, row_count=41))
+
+
+def test_released_rows_of_a_wrong_clock_block_only_rows_before_their_release(
+    train_model, is_released
+):
+    current_hour = int((np.datetime64("now") - START_TIME) // np.timedelta64(1, "h"))
+    assert is_released(train_model(current_hour + 1000))
+    assert not is_released(train_model(current_hour - 1))
+    assert is_released(train_model(current_hour + 2))
