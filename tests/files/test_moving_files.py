@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -73,7 +74,25 @@ def test_file_may_expire_during_a_walk(tmp_path, monkeypatch, walk_index):
     assert list_names(tmp_path) == ["web"]
 
 
-def test_new_files_new_rows_and_hidden_files_cause_no_further_walk(tmp_path, monkeypatch):
+@pytest.mark.parametrize("move_count", [2, 3])
+def test_file_that_consecutive_walks_miss_is_listed(tmp_path, monkeypatch, move_count):
+    def move_file(index):
+        """It enters the directory that has just been read, from the next one."""
+        time.sleep(0.02)  # A directory's change time has the resolution of a timer tick.
+        (tmp_path / f"{move_count - index}/web").rename(tmp_path / f"{move_count - index - 1}/web")
+
+    for index in range(move_count):
+        write_rows(tmp_path / f"{index}/old", 1)
+        call_after_reads(
+            monkeypatch,
+            tmp_path / f"{move_count - index - 1}",
+            lambda walk_index, index=index: walk_index == index and move_file(index),
+        )
+    write_rows(tmp_path / f"{move_count}/web", 9)
+    assert "web" in list_names(tmp_path)
+
+
+def test_new_files_new_rows_and_hidden_files_cause_no_refusal(tmp_path, monkeypatch):
     def write_files(index):
         write_lines(tmp_path / "web", index + 2)
         write_rows(tmp_path / ".new", 1).rename(tmp_path / f"new-{index}")
@@ -81,7 +100,7 @@ def test_new_files_new_rows_and_hidden_files_cause_no_further_walk(tmp_path, mon
 
     write_lines(tmp_path / "web", 1)
     call_after_reads(monkeypatch, tmp_path, write_files)
-    assert list_names(tmp_path) == ["new-0", "web"]
+    assert {"new-0", "web"} <= set(list_names(tmp_path))
 
 
 def test_listing_is_refused_if_a_file_moves_during_every_walk(tmp_path, monkeypatch):

@@ -77,21 +77,24 @@ def list_files(
 ) -> list[dict[Location, FileState]]:
     """Return the data files at or under each of paths.
 
-    A walk can miss a file that moves meanwhile, so the result is the first walk that finds all
-    files of the previous one. New files and appended rows cause no further walk.
+    A walk can miss a file that moves meanwhile, so the result must have all files of the previous
+    walk. It is the first such walk during which no local directory has changed, or else the last.
     With allow_missing, a path that is absent or has no data files is no error.
     """
     check_directory = functools.cache(_require_plain_directory)
+    change_times: dict[Path, int] = {}
 
     def walk_path(path: Location) -> dict[Location, FileState]:
         with translate_errors(path):
             if allow_missing and not path.exists():
                 return {}
-            files = _find_files(path, check_child, check_directory)
+            files = _find_files(path, check_child, check_directory, change_times)
             return {file: _read_state(file) for file in files}
 
     previous: dict[Location, FileState] | None = None
+    accepted = None
     for _ in range(MAX_WALK_COUNT):
+        change_times.clear()
         try:
             listing = list(map(walk_path, paths))
         except InvalidInputError as error:
@@ -108,14 +111,23 @@ def list_files(
         if moved_files:
             failure = _create_move_error(moved_files[0])
         elif previous is not None:
-            break
+            accepted = listing
+            if not _has_changed_directory(change_times):
+                break
         previous = states
-    else:
+    if accepted is None:
         raise failure
-    for path, found in zip(paths, listing, strict=True):
+    for path, found in zip(paths, accepted, strict=True):
         if not (found or allow_missing):
             raise InvalidInputError(f"{path}: the directory contains no data files")
-    return listing
+    return accepted
+
+
+def _has_changed_directory(change_times: dict[Path, int]) -> bool:
+    try:
+        return any(path.stat().st_ctime_ns != time for path, time in change_times.items())
+    except OSError:
+        return True
 
 
 def require_unmoved(path: Location, listed_state: FileState) -> None:
@@ -141,10 +153,13 @@ def _create_move_error(path: Location) -> InvalidInputError:
 
 
 def _find_files(
-    path: Location, check_child: PathCheck, check_directory: PathCheck
+    path: Location,
+    check_child: PathCheck,
+    check_directory: PathCheck,
+    change_times: dict[Path, int],
 ) -> list[Location]:
     """Return the data files at or under path. check_child may refuse a path before it is read."""
-    files = list(walk_files(path, check_directory, check_child))
+    files = list(walk_files(path, check_directory, check_child, change_times))
     for parent in path.resolve().parents:
         try:
             check_directory(parent)
@@ -168,19 +183,25 @@ def select_distinct_files(files: Iterable[Location]) -> list[Location]:
 
 
 def walk_files(
-    path: Location, check_directory: PathCheck, check_child: PathCheck = lambda _: None
+    path: Location,
+    check_directory: PathCheck,
+    check_child: PathCheck = lambda _: None,
+    change_times: dict[Path, int] | None = None,
 ) -> Iterator[Location]:
+    """change_times receives that of each local directory, from before its entries are read."""
     is_file = path.is_file()
     if is_file:
         yield path
     if path.is_dir() or (is_file and isinstance(path, RemotePath) and path.is_also_prefix()):
+        if change_times is not None and isinstance(path, Path):
+            change_times.setdefault(path, path.stat().st_ctime_ns)
         children: list[Location] = list(path.iterdir())
         if any(child.name in TABLE_LOGS for child in children):
             check_directory(path)
         for child in sorted(children, key=lambda child: child.name):
             if not HIDDEN_NAME.fullmatch(child.name):
                 check_child(child)
-                yield from walk_files(child, check_directory, check_child)
+                yield from walk_files(child, check_directory, check_child, change_times)
     elif not is_file:
         path.stat()  # Raises the cause if the path is missing or inaccessible.
         raise InvalidInputError(f"{path.name} is not a regular file; save its content to one")
