@@ -112,7 +112,7 @@ def test_replacement_keeps_a_returned_file_that_a_concurrent_import_skipped(
     hidden = Path(paths[2]).rename(tmp_path / ".hidden")
     with run_before(api.AddPartitions, import_returned_file):
         shared_client.import_files(unique_name, tmp_path, replace=True)
-    assert sorted(list_names(shared_client, unique_name)) == ["part-0", "part-1", "part-2"]
+    assert list_names(shared_client, unique_name) == ["part-0", "part-1", Path(name).stem]
 
 
 def test_replacement_keeps_an_extended_file_that_is_rotated_to_a_listed_name(

@@ -87,7 +87,7 @@ def write_input(directory):
 def bucket(tmp_path_factory):
     """The prefix s3://logs/ads holds a copy of the local directory ads.
 
-    requests has the method and the path of each request.
+    requests has the method and the path of each request. Listings omit the key unlisted_key.
     """
     directory = tmp_path_factory.mktemp("bucket")
     (directory / "ads").mkdir()
@@ -95,11 +95,15 @@ def bucket(tmp_path_factory):
     server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
     server.start()
     bucket = Bucket("{}:{}".format(*server.get_host_and_port()), directory)
-    bucket.requests, serve_request = [], server._server.app
+    bucket.requests, bucket.unlisted_key, serve_request = [], "", server._server.app
 
     def record_request(request, start_response):
         bucket.requests.append((request["REQUEST_METHOD"], request["PATH_INFO"]))
-        return serve_request(request, start_response)
+        if not (bucket.unlisted_key and "list-type" in request["QUERY_STRING"]):
+            return serve_request(request, start_response)
+        body = b"".join(serve_request(request, start_response))
+        entry = rb"<Contents>\s*<Key>ads/%s</Key>.*?</Contents>" % bucket.unlisted_key.encode()
+        return [re.sub(entry, lambda match: b" " * len(match[0]), body, flags=re.DOTALL)]
 
     server._server.app = record_request
     with pytest.MonkeyPatch.context() as patch:

@@ -17,11 +17,13 @@ from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol import api
 from tests.client.interception import run_before
 from tests.ingest import import_rules as rules
+from tests.ingest.event_log_model import EventLogs
 from tests.ingest.import_rules import CLIENT, COMPLETE_SUFFIX, UNTERMINATED_SUFFIX, ImportCommand
 from tests.ingest.support import (
     NODE_IDS,
     omit_workers,
     read_stored_rows,
+    report_history,
     start_worker_disks,
     write_content,
 )
@@ -197,14 +199,6 @@ class ImportModel:
         self.client.delete_dataset(name)
         self.counts["fresh import"] += 1
 
-    @contextlib.contextmanager
-    def report_history(self):
-        try:
-            yield
-        except Exception as error:
-            error.add_note("\n".join(self.history))
-            raise
-
 
 class ArbitraryChanges(ImportModel):
     """Any change of files, any fault of a disk, and any options."""
@@ -230,7 +224,7 @@ class ArbitraryChanges(ImportModel):
             self.revert_disk: 1,
             self.lose_disk: 0.7,
         }
-        with self.report_history():
+        with report_history(self.history):
             for _ in range(STEP_COUNT):
                 (operation,) = self.random.choices(list(operations), operations.values())
                 if not (locations := self.list_locations()):
@@ -370,6 +364,8 @@ class ArbitraryChanges(ImportModel):
 
     def remove_overlapping_files(self):
         """Without this, most later imports would have the same refusal."""
+        for location in [key for key, rows in self.files.items() if not rows]:
+            self.remove_file(location)
         for location, other in itertools.combinations(self.list_locations(), 2):
             files = self.files.get(location), self.files.get(other)
             if all(files) and rules.may_detect_overlap(*files) and self.random.random() < 0.7:
@@ -418,7 +414,7 @@ class HourlyOperation(ImportModel):
             self.add_empty_file: 0.5,
             self.import_window: 6,
         }
-        with self.report_history():
+        with report_history(self.history):
             self.start_hour()
             for operation in self.random.choices(
                 list(operations), operations.values(), k=STEP_COUNT
@@ -482,19 +478,20 @@ class HourlyOperation(ImportModel):
 
 
 def run_seeds(first_seed, seed_count):
+    models = HourlyOperation, *[ArbitraryChanges] * 3, *[EventLogs] * 4
     counts, failure_count = Counter(), 0
     with tempfile.TemporaryDirectory() as directory, start_worker_disks(Path(directory)) as disks:
         for seed in range(first_seed, first_seed + seed_count):
             disks.reset_disks(f"seed-{seed}")
-            model = (ArbitraryChanges if seed % 4 else HourlyOperation)(disks, seed)
+            model = models[seed % len(models)](disks, seed)
             try:
                 model.run_steps()
             except Exception:
                 failure_count += 1
-                traceback.print_exc(file=sys.stdout)
+                print(traceback.format_exc(), flush=True)
             counts += model.counts
-            with contextlib.suppress(NotFoundError):
-                disks.client.delete_dataset(disks.dataset)
+            for name in disks.client.list_datasets():
+                disks.client.delete_dataset(name)
     print(f"{failure_count} of {seed_count} seeds failed: {dict(sorted(counts.items()))}")
     return failure_count
 

@@ -111,6 +111,9 @@ def is_overwritten(stored, command, listing):
 
 
 def may_delete(stored, command, listing):
+    is_emptied = {listing[key] for key in stored.all_locations & listing.keys()} == {()}
+    if is_emptied and stored.owned_locations & listing.keys() and command.missing != "delete":
+        return command.overwrite and any(is_prefix(rows, stored.rows) for rows in listing.values())
     is_outside = not any(map(command.has_location, stored.last_locations))
     is_replaced = not command.on_workers or is_outside or command.missing == "delete"
     return (command.replace and is_replaced) or is_overwritten(stored, command, listing)
@@ -126,6 +129,17 @@ def list_refusal_causes(before, command, listing):
         for stored in unlisted
         if command.overwrite and stored.owned_locations & listing.keys()
     ]
+    if command.replace or command.overwrite:
+        empty_paths = {path for (_, path), rows in listing.items() if not rows}
+        paths = (path for stored in unlisted for _, path in stored.all_locations)
+        causes += ["emptied" for path in paths if path in empty_paths]
+    if command.overwrite:
+        # An import has found the rows elsewhere, and other rows under their former path.
+        causes += [
+            "ambiguous path"
+            for stored in unlisted
+            if (stored.all_locations - stored.last_locations) & listing.keys()
+        ]
     if command.replace and command.on_workers and not command.missing:
         inside = (item for item in unlisted if any(map(command.has_location, item.all_locations)))
         causes += ["missing" for stored in inside if stored not in rewritten]

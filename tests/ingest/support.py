@@ -79,6 +79,15 @@ def read_stored_rows(client, partition):
 
 
 @contextmanager
+def report_history(history):
+    try:
+        yield
+    except Exception as error:
+        error.add_note("\n".join(history))
+        raise
+
+
+@contextmanager
 def omit_workers(*node_ids, get_status=Connection.get_status):
     """Clients see the status that the cluster has once these workers are drained and stopped.
 

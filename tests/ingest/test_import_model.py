@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.ingest.event_log_model import EventLogs
 from tests.ingest.import_model import ArbitraryChanges, HourlyOperation
 
 
@@ -17,3 +18,10 @@ def test_hourly_operation_is_never_refused(disks, seed):
     model = HourlyOperation(disks, seed)
     model.run_steps()
     assert model.counts["accepted"] == model.counts["import"] > 0
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_window_has_its_true_rows_after_any_incident(disks, seed):
+    model = EventLogs(disks, seed)
+    model.run_steps()
+    assert model.counts["accepted"]

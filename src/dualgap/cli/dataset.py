@@ -8,8 +8,9 @@ from dualgap.cli.output import print_json, print_record, print_records
 from dualgap.cli.progress import print_message
 from dualgap.client.client import Client
 from dualgap.protocol.import_decision import ImportResult
-from dualgap.protocol.intervals import count_interval_rows, find_newest_interval
+from dualgap.protocol.intervals import count_interval_rows
 from dualgap.protocol.records import Dataset, Partition
+from dualgap.protocol.windows import get_window
 from dualgap.schema.durations import format_interval
 
 ACTIONS = {
@@ -85,8 +86,10 @@ def describe_dataset(name: str, state: Dataset | ImportResult) -> dict[str, obje
     if snapshot := state.snapshot:
         fields |= {"table": snapshot.location, "snapshot": snapshot.snapshot_id}
     counts = count_interval_rows(partitions, state.min_interval)
-    if (newest := find_newest_interval(counts)) is None:
+    if not counts:
         return fields
+    window = get_window(state) if isinstance(state, Dataset) else state.window
+    newest = window.find_newest_interval(partitions) or min(counts)
     return fields | {
         "row_count": counts.total(),
         "first_interval": format_interval(min(counts)),

@@ -32,6 +32,7 @@ HEADER = struct.Struct("<BQ")
 
 class ListFiles(Request[dict[bytes, FileState]], frozen=True, tag=True):
     paths: list[bytes]
+    allow_missing: bool = False
 
 
 class ListTable(Request[TableListing | None], frozen=True, tag=True):

@@ -88,9 +88,9 @@ def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
 def _compute_replies(request: ParserRequest) -> Iterator[object]:
     global _last_dictionary
     match request:
-        case ListFiles(paths):
+        case ListFiles(paths, allow_missing):
             locations = [parse_location(os.fsdecode(name)) for name in paths]
-            listing = list_files(locations)
+            listing = list_files(locations, allow_missing)
             states = {file: state for found in listing for file, state in found.items()}
             files = select_distinct_files(states)
             yield {os.fsencode(format_location(file)): states[file] for file in files}

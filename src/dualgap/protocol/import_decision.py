@@ -4,11 +4,9 @@ The rules are those of "Datasets" in docs/operations.md. They use only rows, pat
 command's arguments, never the history of a file or disk.
 """
 
-from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from posixpath import dirname
 from typing import Literal
 
 from msgspec.structs import replace
@@ -16,14 +14,12 @@ from msgspec.structs import replace
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.lake.snapshots import Snapshot
 from dualgap.protocol.duplicates import find_overlap, get_rows_key, require_same_sampling_rate
-from dualgap.protocol.intervals import count_interval_rows, is_expired, list_populated_intervals
+from dualgap.protocol.file_paths import PathIndex, is_inside
 from dualgap.protocol.records import Partition
-from dualgap.schema.durations import format_interval
+from dualgap.protocol.windows import NO_WINDOW, Window, move_window
 
 MissingAction = Literal["keep", "delete"]
 MAX_PRINTED_NAME_COUNT = 10
-# A longer gap in the logs is less likely than a file from a machine with a wrong clock.
-MAX_GAP_SECONDS = 7 * 86_400
 
 
 @dataclass(frozen=True)
@@ -58,8 +54,9 @@ class ImportResult:
     collision_rate estimates the fraction of the keys that share their index with another key.
     absent_columns counts the added files that lack each of --feature-columns.
 
-    Intervals that start before min_interval have expired. deleted includes the partitions that have
-    no later one, and expired_file_count counts the listed files that have none.
+    expired has the identities of the partitions and listed files that window does not retain.
+    deleted includes those partitions, and expired_file_count counts those files. omitted are the
+    others of deleted that no listed file succeeds.
     snapshot is that of the imported table.
     """
 
@@ -72,9 +69,16 @@ class ImportResult:
     distinct_feature_count: int = 0
     collision_rate: float | None = None
     absent_columns: Mapping[str, int] = field(default_factory=dict)
-    min_interval: int | None = None
+    window: Window = NO_WINDOW
     expired_file_count: int = 0
     snapshot: Snapshot | None = None
+    expired: frozenset[str] = frozenset()
+    omitted: tuple[Partition, ...] = ()
+
+    @property
+    def min_interval(self) -> int | None:
+        """Intervals that start before it have expired."""
+        return self.window.min_interval
 
     @property
     def others(self) -> tuple[Partition, ...]:
@@ -97,19 +101,21 @@ def decide_import(
     named_paths: Collection[str],
     rules: ImportRules,
     earlier_versions: Iterable[Mapping[str, Partition]] = (),
-    min_interval: int | None = None,
-    time_resolution: int = 1,
+    window: Window = NO_WINDOW,
+    outdated: Collection[str] = (),
 ) -> ImportResult:
     """Return the result of importing files, or raise ConflictError.
 
     files has a partition for each listed file, in order and with the listed paths. The second
     partition of each pair in prefixes starts with the rows of the first. named_paths are the
     arguments of --on-workers. Each of earlier_versions has the new files by identity, as they are
-    read with the fewer columns of some stored partitions. min_interval is the dataset's.
+    read with the fewer columns of some stored partitions. window is the dataset's. A file replaces
+    a partition whose identity is in outdated even if their rows are equal.
     """
-    relations = _RowRelations([*stored, *files], prefixes)
+    by_priority = sorted([*stored, *files], key=lambda part: part.identity in outdated)
+    relations = _RowRelations(by_priority, prefixes)
     listed = _merge_copies(files, relations)
-    path_index = _PathIndex(files)
+    path_index = PathIndex(files)
 
     # Each earlier partition has a successor among the listed ones, stays, or is deleted.
     earlier = [part for part in stored if part.summary.row_count]
@@ -120,12 +126,20 @@ def decide_import(
     }
     continued = set(successors.values())
     kept: dict[str, Partition] = {}
+    emptied, omitted = [], []
     for part in (part for part in earlier if part.identity not in successors):
-        if rules.overwrite and (rewritten := path_index.find_files(part)):
+        found = path_index.find_files(part)
+        rewritten = [file for file in found if file.summary.row_count]
+        is_protected = rules.replace and rules.missing != "delete" and is_inside(part, named_paths)
+        if rules.overwrite and rewritten:
             if superset := relations.find_superset(rewritten[0], listed.keys() - continued):
                 successors[part.identity] = superset
-        elif not rules.replace or (rules.missing != "delete" and is_inside(part, named_paths)):
+        elif is_protected or not (rules.replace or (rules.overwrite and found)):
             kept[part.identity] = part
+        elif found and not rewritten and rules.missing != "delete":
+            emptied.append(part)
+        else:
+            omitted.append(part)
     missing = list(kept.values()) if rules.replace and rules.missing is None else []
 
     # A file adds nothing if a partition that stays has its rows.
@@ -133,14 +147,20 @@ def decide_import(
     listed = {key: part for key, part in listed.items() if not supersets[key]}
     skipped = set(filter(None, supersets.values()))
     new = {key: part for key, part in listed.items() if key not in continued}
+    unplaced = new.keys() - successors.values()
     for key, part in kept.items():
-        others = [
-            file for file in path_index.find_files(part) if not relations.find_superset(file, [key])
-        ]
-        for file in others if not (rules.replace or rules.append) else ():
+        for file in path_index.find_files(part) if not (rules.replace or rules.append) else ():
             if relations.find_superset(file, new):
                 raise ConflictError(_describe_rewrite(file, part))
-        kept[key] = _release_paths(part, [file for file in others if file.summary.row_count])
+        for file in path_index.find_ambiguous_files(part) if rules.overwrite else ():
+            if relations.find_superset(file, unplaced):
+                raise ConflictError(_describe_ambiguity(file, part))
+        owners = {
+            file.identity
+            for file in path_index.list_files(part)
+            if file.summary.row_count and not relations.find_superset(file, [key])
+        }
+        kept[key] = path_index.release_paths(part, owners) if owners else part
 
     inherited = {successors.get(part.identity) for part in earlier if part.is_appended}
     listed = {
@@ -153,15 +173,19 @@ def decide_import(
         order = [successors.get(part.identity, part.identity) for part in earlier] + order
     else:
         by_identity |= {key: replace(listed[key], has_alphabetical_order=False) for key in order}
-    min_interval = _move_window(by_identity.values(), rules, min_interval, time_resolution)
-    if missing := [part for part in missing if not is_expired(part, min_interval)]:
+    stored_identities = {part.identity for part in stored}
+    if rules.replace and rules.missing != "keep":
+        window = Window(window.resolution)
+    if rules.window:
+        window = move_window(window, rules.window, by_identity.values(), stored_identities)
+    expired = window.select_expired(by_identity.values(), [*stored, *files])
+    if missing := [part for part in missing if part.identity not in expired]:
         raise ConflictError(_describe_missing(missing, path_index))
-    by_identity = {
-        key: part for key, part in by_identity.items() if not is_expired(part, min_interval)
-    }
+    for part in (part for part in emptied if part.identity not in expired):
+        raise ConflictError(_describe_empty_file(path_index.find_files(part)[0], part))
+    by_identity = {key: part for key, part in by_identity.items() if key not in expired}
     partitions = tuple(by_identity[key] for key in dict.fromkeys(order) if key in by_identity)
 
-    stored_identities = {part.identity for part in stored}
     skipped |= listed.keys() & stored_identities
     result = ImportResult(
         partitions,
@@ -169,51 +193,14 @@ def decide_import(
         skipped=tuple(part for part in partitions if part.identity in skipped),
         missing=tuple(kept[key] for key in kept if rules.replace and key in by_identity),
         deleted=tuple(part for part in stored if part.identity not in by_identity),
-        min_interval=min_interval,
-        expired_file_count=sum(is_expired(file, min_interval) for file in files),
+        window=window,
+        expired_file_count=sum(file.identity in expired for file in files),
+        expired=expired,
+        omitted=tuple(part for part in omitted if part.identity not in expired),
     )
     for versions in ({}, *earlier_versions):
         _refuse_shared_rows(result, set(successors.values()), versions)
     return result
-
-
-def _move_window(
-    partitions: Collection[Partition],
-    rules: ImportRules,
-    min_interval: int | None,
-    resolution: int,
-) -> int | None:
-    """Return the min_interval of a dataset that has partitions after the import."""
-    if rules.window is None:
-        return None if rules.replace and rules.missing != "keep" else min_interval
-    counts = count_interval_rows(partitions, min_interval) or count_interval_rows(partitions, None)
-    if not (intervals := list_populated_intervals(counts)):
-        return None
-    start = intervals[-1] - (rules.window - 1) // resolution * resolution
-    index = bisect_left(intervals, start)
-    kept_count = sum(count for interval, count in counts.items() if interval >= start)
-    gap = intervals[index] - intervals[max(0, index - 1)]
-    if gap > max(rules.window, MAX_GAP_SECONDS) and 2 * kept_count < counts.total():
-        first, previous = intervals[index], intervals[index - 1]
-        name = next(part.name for part in partitions if first in dict(part.interval_row_counts))
-        raise ConflictError(
-            f"{name}: --window would keep only {kept_count} rows from {format_interval(first)} on, "
-            f"and none of the {counts.total() - kept_count} up to {format_interval(previous)}; "
-            "omit the files whose times are wrong, or if they are right, name only those and pass "
-            "--replace"
-        )
-    return start
-
-
-def is_inside(partition: Partition, named_paths: Collection[str]) -> bool:
-    """Whether a worker has listed the file of partition at or under one of named_paths."""
-    for path in (path for path in partition.paths if path.workers is not None):
-        for name in (path.resolved, *path.aliases):
-            while name.strip("/"):
-                if name in named_paths or "." in named_paths:
-                    return True
-                name = dirname(name)
-    return False
 
 
 class _RowRelations:
@@ -250,26 +237,6 @@ class _RowRelations:
         return superset.identity if superset else None
 
 
-class _PathIndex:
-    def __init__(self, files: Sequence[Partition]) -> None:
-        self._files = defaultdict[tuple[str, str], list[Partition]](list)
-        for file in files:
-            for path in file.paths:
-                for name in (path.resolved, *path.aliases):
-                    for node_id in ("*", *(path.workers or ("",))):
-                        self._files[name, node_id].append(file)
-
-    def find_files(self, partition: Partition) -> list[Partition]:
-        """Return the listed files that have a path of partition, on one of its workers."""
-        return [
-            file
-            for path in partition.paths
-            if not path.is_reused
-            for node_id in ((*path.workers, "") if path.workers else ("*",))
-            for file in self._files.get((path.resolved, node_id), ())
-        ]
-
-
 def _merge_copies(files: Sequence[Partition], relations: _RowRelations) -> dict[str, Partition]:
     """Return the partitions of a fresh import by identity, using stored ones where possible."""
     distinct: dict[str, Partition] = {}
@@ -283,15 +250,6 @@ def _merge_copies(files: Sequence[Partition], relations: _RowRelations) -> dict[
         for key, part in distinct.items()
         if relations.find_superset(part, distinct) == key
     }
-
-
-def _release_paths(partition: Partition, files: Sequence[Partition]) -> Partition:
-    """Mark the paths that now belong to files, so that --overwrite replaces only those."""
-    names = {
-        name for file in files for path in file.paths for name in (path.resolved, *path.aliases)
-    }
-    paths = (replace(p, is_reused=True) if p.resolved in names else p for p in partition.paths)
-    return replace(partition, paths=tuple(paths)) if names else partition
 
 
 def _refuse_shared_rows(
@@ -328,7 +286,23 @@ def _describe_rewrite(file: Partition, partition: Partition) -> str:
     )
 
 
-def _describe_missing(partitions: Sequence[Partition], path_index: _PathIndex) -> str:
+def _describe_ambiguity(file: Partition, partition: Partition) -> str:
+    return (
+        f"{file.name}: partition {partition.name!r} was imported from this path, but also has "
+        "another, so this file may correct it or have new rows. For a correction, first run "
+        f"`dualgap dataset delete --partition {partition.identity}`; otherwise omit --overwrite"
+    )
+
+
+def _describe_empty_file(file: Partition, partition: Partition) -> str:
+    return (
+        f"{file.name} has no rows, so it cannot replace partition {partition.name!r}, which may be "
+        f"the only copy of its {partition.summary.row_count} rows; restore the rows, or run "
+        f"`dualgap dataset delete --partition {partition.identity}`"
+    )
+
+
+def _describe_missing(partitions: Sequence[Partition], path_index: PathIndex) -> str:
     def describe_partition(partition: Partition) -> str:
         workers = f" on {', '.join(partition.workers)}" if partition.workers else ""
         state = "truncated or rewritten" if path_index.find_files(partition) else "gone"

@@ -2,9 +2,9 @@
 
 from collections.abc import Hashable, Mapping, Sequence
 
-from dualgap.protocol.intervals import count_interval_rows, find_newest_interval
 from dualgap.protocol.records import Dataset, ModelRecord, Version
 from dualgap.protocol.transitions import RETAINED_CERTIFIED_VERSIONS
+from dualgap.protocol.windows import get_window
 from dualgap.storage.digests import Digest
 
 
@@ -46,7 +46,7 @@ def _is_rolled_back(record: ModelRecord) -> bool:
 
 def _list_last_time(rows: Dataset, max_time: float) -> list[float]:
     """Return the start of the last interval, or nothing for rows without times."""
-    interval = find_newest_interval(count_interval_rows(rows.partitions, None))
+    interval = get_window(rows).find_newest_interval(rows.partitions)
     return [] if interval is None else [min(interval, max_time)]
 
 

@@ -6,8 +6,9 @@ from collections.abc import Mapping, Sequence
 
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.duplicates import get_rows_key
-from dualgap.protocol.intervals import count_interval_rows, find_newest_interval
+from dualgap.protocol.intervals import count_regular_rows, find_newest_interval
 from dualgap.protocol.records import Dataset, JobOptions, Partition
+from dualgap.protocol.windows import get_window
 from dualgap.rows.decay import MIN_EXPONENT, NO_MIN_INTERVAL, Decay
 from dualgap.schema.durations import parse_duration
 from dualgap.training.manifest import Plan, Weighting
@@ -40,10 +41,12 @@ def compute_weightings(
     decay, scales = Decay(), [1.0] * len(partitions)
     if isinstance(options.half_life, str):
         counts = Counter[int]()
+        resolution = max(get_window(dataset).resolution for dataset in datasets.values())
         for partition, start in zip(partitions, starts, strict=True):
-            counts.update(count_interval_rows([partition], start))
+            counts.update(count_regular_rows([partition], start, resolution))
         half_life = parse_duration("half_life", options.half_life)
-        decay = Decay(half_life=half_life, newest_interval=find_newest_interval(counts) or 0)
+        newest = find_newest_interval(counts, resolution, half_life=half_life)
+        decay = Decay(half_life=half_life, newest_interval=newest or 0)
     elif options.half_life:
         exponents = (-ages[partition.identity] / options.half_life for partition in partitions)
         scales = [2 ** max(MIN_EXPONENT, exponent) for exponent in exponents]

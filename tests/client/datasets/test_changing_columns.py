@@ -94,7 +94,7 @@ def test_added_feature_needs_no_backfill_and_no_cold_start(
         list(predict_files(holdout_path, client.download_model(name), extended))
     ) == pytest.approx(before)
 
-    result = client.import_files(name, paths, extended, replace=True)
+    result = client.import_files(name, paths, extended)
     assert result.skipped == first.partitions and count_rows(result) == [600] * 3
     version = client.train_model(name, name, l2="1/n", warm_start=True)
     assert client.get_job(version.job).job.warm_start_version
@@ -307,20 +307,58 @@ def test_workers_compare_a_file_after_a_directory_has_become_a_feature(
 ):
     """A used Hive directory is part of a file's content digest, so every file appears to be new."""
 
-    def import_hours(row_counts, options):
+    def import_hours(row_counts, options, replace=False):
         for hour, row_count in enumerate(row_counts):
             directory = shared_import_directory / unique_name / f"hour={hour}"
             directory.mkdir(parents=True, exist_ok=True)
             pq.write_table(create_hour(hour, 900)[:row_count], directory / "part.parquet")
         return shared_client.import_files(
-            unique_name, unique_name, options, on_workers=True, replace=True
+            unique_name, unique_name, options, on_workers=True, replace=replace
         )
 
     first = import_hours([600, 600], FIRST)
+    extended = ReadOptions(feature_columns=("user", "price", "hour"))
     for _ in range(2):
-        result = import_hours(
-            [600, 900, 600], ReadOptions(feature_columns=("user", "price", "hour"))
-        )
+        result = import_hours([600, 900, 600], extended)
         assert count_rows(result) == [600, 900, 600]
         assert result.partitions[0].identity == first.partitions[0].identity
     assert not result.added
+    result = import_hours([600, 900, 600], extended, replace=True)
+    assert count_rows(result) == [600, 900, 600] and result.added == result.partitions[:1]
+
+
+@EXTENSIONS
+@pytest.mark.parametrize("rule", ["overwrite", "replace"])
+def test_replacement_leaves_the_requested_columns_once(
+    shared_client, unique_name, write_table, extended, rule
+):
+    """The files are unchanged, have gained the column, and lack it. A plain import precedes."""
+    hours = [create_hour(seed) for seed in range(3)]
+    tables = hours[0], *(hour.drop_columns("city") for hour in hours[1:])
+    paths = [write_table(f"{index}", table) for index, table in enumerate(tables)]
+    shared_client.import_files(unique_name, paths, ReadOptions(feature_columns=("user", "price")))
+    write_table("1", hours[1])
+    assert not shared_client.import_files(unique_name, paths, extended).added
+    result = shared_client.import_files(unique_name, paths, **{rule: True})
+    assert [part.summary.nonzero_count for part in result.partitions][:2] == [1800, 1800]
+    assert [part.name for part in result.partitions] == list(map(str, paths))
+    assert not shared_client.import_files(unique_name, paths, **{rule: True}).added
+    assert not shared_client.get_dataset(unique_name).earlier_specifications
+
+
+def test_replacement_with_a_copy_and_an_added_column_equals_a_fresh_import(
+    shared_client, unique_name, write_table
+):
+    """The third file differs from the first and the last only in the added column."""
+    first, second = create_hour(0), create_hour(1)
+    tables = first, second, first.set_column(3, "city", second["city"]), first
+    paths = [write_table(f"{index}", table) for index, table in enumerate(tables)]
+    shared_client.import_files(unique_name, paths, FIRST)
+    options = ReadOptions(feature_columns=WITH_COLUMN.feature_columns, feature_count=256)
+    actual, expected = (
+        shared_client.import_files(name, paths[1:3], options, replace=True, overwrite=True)
+        for name in (unique_name, f"{unique_name}-fresh")
+    )
+    assert [part.row_identity for part in actual.partitions] == [
+        part.row_identity for part in expected.partitions
+    ]

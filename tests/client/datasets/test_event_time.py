@@ -213,7 +213,9 @@ def test_few_future_rows_have_age_0_and_expire_nothing(
     train_model(pa.concat_tables(tables), newest=2, window=3)
     path = write_table(tmp_path / "wrong.parquet", create_hour(10**5, 30, seed=1))
     for replace in False, True:
-        with pytest.raises(ConflictError, match=r"only 34 rows from 2037.*none of the 900 up to"):
+        with pytest.raises(
+            ConflictError, match=r"wrong.parquet: .*2037.*900 of the 900 .*--replace"
+        ):
             shared_client.import_files(unique_name, tmp_path, window="3h", replace=replace)
     assert (
         len(shared_client.import_files(unique_name, path, window="3h", replace=True).deleted) == 4
@@ -229,7 +231,7 @@ def test_sentinel_of_many_files_does_not_become_the_newest_interval(
     for hour, table in enumerate(tables):
         path = write_table(tmp_path / f"{hour}.parquet", table)
         shared_client.import_files(unique_name, path, OPTIONS, window="4h")
-    train_model(pa.concat_tables(tables), newest=5, window=4)
+    train_model(pa.concat_tables(tables[2:]), newest=5, window=4)
 
 
 def test_file_with_a_wrong_day_does_not_delete_the_window(shared_client, unique_name, tmp_path):
@@ -238,9 +240,61 @@ def test_file_with_a_wrong_day_does_not_delete_the_window(shared_client, unique_
         return shared_client.import_files(unique_name, path, OPTIONS, window="168h")
 
     import_hours(0, 1, 2)
-    with pytest.raises(ConflictError, match=r"only 300 rows from 2026-01-11.*none of the 900"):
-        import_hours(240)
+    assert not import_hours(240).deleted
     assert not import_hours(72).deleted
+
+
+def test_file_with_a_wrong_day_does_not_decay_the_other_rows(
+    shared_client, unique_name, tmp_path, train_model
+):
+    tables = [*map(create_hour, range(3)), create_hour(30 * 24, 20)]
+    for index, table in enumerate(tables):
+        path = write_table(tmp_path / f"{index}.parquet", table)
+        shared_client.import_files(unique_name, path, OPTIONS)
+    train_model(pa.concat_tables(tables), newest=2)
+
+
+@pytest.mark.parametrize("on_workers", [False, True])
+def test_file_that_has_expired_content_again_replaces_its_partition(
+    shared_client, shared_import_directory, unique_name, on_workers
+):
+    def import_hour(index, hour):
+        write_table(directory / f"{index}.csv", create_hour(hour, seed=index))
+        rules = {"on_workers": on_workers, "overwrite": True, "window": "2h"}
+        return shared_client.import_files(unique_name, directory, OPTIONS, **rules)
+
+    directory = shared_import_directory / unique_name
+    for hour in range(3):
+        import_hour(hour, hour)
+    assert len(import_hour(0, 2).partitions) == 3
+    assert len(import_hour(0, 0).partitions) == 2
+
+
+def test_link_that_leads_on_to_other_times_overwrites_nothing(shared_client, unique_name, tmp_path):
+    def import_link(hour, **rules):
+        link.unlink(missing_ok=True)
+        link.symlink_to(write_table(tmp_path / f"{hour}.csv", create_hour(hour)))
+        return shared_client.import_files(unique_name, link, OPTIONS, **rules)
+
+    link = tmp_path / "latest.csv"
+    import_link(0)
+    with pytest.raises(ConflictError, match="may correct it or have new rows"):
+        import_link(1, overwrite=True)
+    assert [len(import_link(hour).partitions) for hour in (1, 2)] == [2, 3]
+
+
+def test_replacement_without_most_late_files_reads_the_expired_ones_again(
+    shared_client, unique_name, tmp_path
+):
+    paths = [
+        write_table(tmp_path / f"{hour}.csv", create_hour(hour))
+        for hour in (0, 1, 2, 3, 50, 51, 52)
+    ]
+    for count, expected in (7, 3), (5, 5):
+        result = shared_client.import_files(
+            unique_name, paths[:count], OPTIONS, window="4h", replace=True
+        )
+        assert len(result.partitions) == expected
 
 
 @pytest.mark.parametrize("on_workers", [False, True])

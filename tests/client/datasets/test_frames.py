@@ -125,3 +125,13 @@ def test_mappings_are_maps_where_the_dataset_has_maps(shared_client, unique_name
     cells = pa.array(table["topics"], pa.map_(pa.string(), pa.string()))
     assert shared_client.import_table(unique_name, table | {"topics": cells}).added
     assert not shared_client.import_table(unique_name, table).added
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_consumed_stream_is_refused(shared_client, unique_name, overwrite):
+    table = pa.table({"label": [0, 1], "site": ["a", "b"]})
+    stream = table.to_reader()
+    stored = shared_client.import_table(unique_name, stream, name="hour").partitions
+    with pytest.raises(InvalidInputError, match="earlier call has consumed it"):
+        shared_client.import_table(unique_name, stream, name="hour", overwrite=overwrite)
+    assert shared_client.import_table(unique_name, table[:0], name="quiet").partitions == stored

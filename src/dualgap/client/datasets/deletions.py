@@ -1,5 +1,6 @@
 """Deletes the partitions that a selection names at the time of the commit."""
 
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import PurePath
@@ -9,6 +10,7 @@ from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.files.locations import sort_naturally
 from dualgap.protocol.api import DeleteDataset, ListRowHolders
+from dualgap.protocol.file_paths import match_selector
 from dualgap.protocol.records import Dataset, Partition, Version
 from dualgap.protocol.source_keys import compute_deleted_keys
 
@@ -82,12 +84,9 @@ async def delete_partitions(
 def select_partitions(dataset: Dataset, selector: str) -> list[Partition]:
     """Several partitions may match only if they have one path, on different workers."""
     unselected_identities = dataset.used_selectors.get(selector)
-    matches = [
-        part
-        for part in dataset.partitions
-        if selector
-        in (part.identity, part.name, *(f"{node}:{part.name}" for node in part.workers or ()))
-    ] or [
+    matches = match_selector(dataset.partitions, selector, os.path.abspath(selector))
+    is_path = bool(matches)
+    matches = matches or [
         part
         for part in _match_file_name(dataset.partitions, selector)
         if part.identity not in (unselected_identities or ())
@@ -95,7 +94,7 @@ def select_partitions(dataset: Dataset, selector: str) -> list[Partition]:
     if not matches and unselected_identities is None:
         raise NotFoundError(f"--partition {selector!r} matches no partition")
     paths, origins = {part.name for part in matches}, {part.workers for part in matches}
-    if len(paths) > 1 or len(origins) < len(matches):
+    if (len(paths) > 1 and not is_path) or len(origins) < len(matches):
         raise InvalidInputError(
             f"--partition {selector!r} matches {len(matches)} partitions; "
             "pass an identity from `dualgap dataset show`"

@@ -3,11 +3,12 @@
 import math
 from collections.abc import Iterable, Sequence
 
-from dualgap.client.datasets.sources import Source
+from dualgap.client.datasets.sources import Listing, Source
 from dualgap.ingest.import_planning import compute_file_key
+from dualgap.protocol.file_paths import list_names, list_owned_names
 from dualgap.protocol.import_decision import ImportResult
-from dualgap.protocol.intervals import is_expired
 from dualgap.protocol.records import Dataset, Partition
+from dualgap.protocol.windows import list_retaining_intervals
 
 # Each file has about two keys. An older file is parsed again, and then discarded.
 MAX_EXPIRED_KEY_COUNT = 2**18
@@ -27,6 +28,16 @@ def get_content_key(source: Source) -> int:
     return compute_file_key(source.description.content_digest)
 
 
+def select_rewritten_keys(
+    listing: Listing, copies: Sequence[Source], stored: Sequence[Partition]
+) -> set[int]:
+    """Return the keys of the expired files at a stored path, which the decision must see."""
+    names = {name for part in stored for name in list_owned_names(part)}
+    files = [*zip(listing.expired_keys, listing.expired_paths, strict=True)]
+    files += [(get_content_key(source), path) for source in copies for path in source.paths]
+    return {key for key, path in files if not names.isdisjoint(list_names(path))}
+
+
 def update_expired_files(
     record: Dataset | None,
     result: ImportResult,
@@ -39,9 +50,9 @@ def update_expired_files(
         intervals |= dict.fromkeys(source.file_keys, intervals[get_content_key(source)])
     listed = [(source.file_keys, partition) for source, partition in files]
     for keys, partition in (*listed, *(((), partition) for partition in result.deleted)):
-        if is_expired(partition, result.min_interval):
+        if partition.identity in result.expired:
             digests = (path.content_digest for path in partition.paths)
-            last_interval, _ = partition.interval_row_counts[-1]
+            last_interval = list_retaining_intervals(partition, result.window.resolution)[-1]
             intervals |= dict.fromkeys((*keys, *map(compute_file_key, digests)), last_interval)
     items = sorted(intervals.items(), key=lambda item: item[1])[-MAX_EXPIRED_KEY_COUNT:]
     return {key: interval for key, interval in items if interval < get_min_interval(result)}

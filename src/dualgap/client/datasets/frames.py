@@ -2,7 +2,7 @@
 
 import dataclasses
 import tempfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -41,6 +41,10 @@ def save_frame(
         path = Path(directory, "table.parquet")
         try:
             _write_stream(read_frame(table, get_specification), path)
+            if not (isinstance(table, Sized) or pq.read_metadata(path).num_rows):
+                raise InvalidInputError(
+                    "the stream has no rows. If an earlier call has consumed it, pass a new one"
+                )
         except CONVERSION_ERRORS as error:
             raise InvalidInputError(f"{name} is invalid: {error}") from error
         try:

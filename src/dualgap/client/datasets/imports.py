@@ -20,6 +20,7 @@ from dualgap.client.datasets.expired_files import (
     get_content_key,
     get_min_interval,
     select_expired_keys,
+    select_rewritten_keys,
     update_expired_files,
 )
 from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
@@ -27,6 +28,7 @@ from dualgap.client.datasets.partition_repair import PartitionRepair
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.sources import Listing, Source, SourceLister, merge_equal_files
 from dualgap.client.datasets.table_mirrors import adapt_rules, omit_outdated_partitions
+from dualgap.client.datasets.unlisted_paths import UnlistedPaths
 from dualgap.client.session.connection import Connection
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
 from dualgap.ingest.copies import find_copies
@@ -39,16 +41,17 @@ from dualgap.ingest.import_planning import (
 from dualgap.migrations.unrecorded_columns import confirm_columns
 from dualgap.protocol.api import AddPartitions, CountResponses, GetDataset
 from dualgap.protocol.duplicates import get_rows_key, require_same_sampling_rate
-from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import, is_inside
+from dualgap.protocol.file_paths import is_inside, list_names, list_owned_names
+from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.protocol.validation import validate_count, validate_name
+from dualgap.protocol.windows import get_window
 from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.sampling import validate_sampling_rate
 from dualgap.rows.summary import estimate_column_count
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.schema.column_types import split_type
 from dualgap.schema.specification import (
-    EventTime,
     FeatureSpecification,
     StatedRoles,
     merge_specifications,
@@ -154,6 +157,7 @@ class _ImportPlanner:
         self.listed_specification: FeatureSpecification | None = None
         self._listed_import_count, self._recalls_files = 0, True
         self._listed_owners = set[tuple[str, str]]()
+        self._rewritten_keys = set[int]()
         self._written: dict[bytes, Partition] = {}
         self._dictionary: Dictionary | None = None
         self._last_plan: tuple[object, tuple[ImportResult, AddPartitions]] | None = None
@@ -172,7 +176,7 @@ class _ImportPlanner:
         """An expired file is read again if it has an interval from min_interval on."""
         record = await find_dataset(self._connection, self._name)
         stored = record.partitions if record else ()
-        expired_keys = select_expired_keys(record, min_interval)
+        expired_keys = select_expired_keys(record, min_interval) - self._rewritten_keys
         listing = await self._update_listing(
             record.specification if record else None, stored, expired_keys
         )
@@ -182,19 +186,30 @@ class _ImportPlanner:
         rules = adapt_rules(self._options.rules, self._name, record, snapshot)
         _require_files(listing, stored if rules.replace else ())
         copies = [item for item in listing.sources if get_content_key(item) in expired_keys]
+        if rewritten_keys := select_rewritten_keys(listing, copies, stored):
+            self._rewritten_keys |= rewritten_keys
+            return await self._plan_import(min_interval)
         sources = merge_equal_files(
             [item for item in listing.sources if get_content_key(item) not in expired_keys]
         )
         descriptions = [source.description for source in sources]
         specifications = [(f"dataset {self._name!r}", record.specification)] if record else []
         listed = [(item.name, item.specification) for item in descriptions]
-        event_time = _get_event_time(specifications + listed, rules)
+        _require_same_event_time(specifications + listed, rules)
         specification = merge_specifications(specifications + listed)
         require_same_targets(listed if rules.replace else specifications + listed)
 
-        # With --overwrite or a table, a file is read again if its partition lacks an extra column.
-        columns, backfills = specification.extra_columns, rules.overwrite or snapshot
-        kept = [part for part in stored if not backfills or part.extra_columns == columns]
+        earlier = (
+            record.extend_specification(specification).earlier_specifications if record else {}
+        )
+        # A file that is to replace its partition is read again if that lacks a requested column.
+        outdated = {
+            part.identity
+            for part in (stored if rules.overwrite or rules.replace else ())
+            if part.extra_columns != specification.extra_columns
+            or (part.options_digest in earlier and not snapshot)
+        }
+        kept = [part for part in stored if part.identity not in outdated]
         if snapshot and record:
             kept = omit_outdated_partitions(record, kept, specification, descriptions)
         known = find_known_partitions(descriptions, kept, self._options.negative_sampling_rate)
@@ -202,9 +217,6 @@ class _ImportPlanner:
         written = await self._write_partitions(stored, sources, plans)
         _limit_invalid_rows(list(written.values()), self._options.max_invalid_rows)
         await self._refuse_filtered_partitions(stored, sources, known)
-        earlier = (
-            record.extend_specification(specification).earlier_specifications if record else {}
-        )
         prefixes, versions = await self._compare_earlier_partitions(
             {} if snapshot else earlier, stored, sources, plans, known, written
         )
@@ -221,13 +233,23 @@ class _ImportPlanner:
                 specification, stored, list(known.values()), list(written.values())
             )
         named_paths = frozenset[str]().union(*listing.named_paths.values())
-        window = record.min_interval if record else None, event_time.resolution if event_time else 1
+        window = get_window(record or Dataset(specification, ()))
         result = await run_blocking(
-            decide_import, stored, files, prefixes, named_paths, rules, versions, *window
+            decide_import, stored, files, prefixes, named_paths, rules, versions, window, outdated
         )
         omitted_keys = [*listing.expired_keys, *map(get_content_key, copies)]
         if not select_expired_keys(record, get_min_interval(result)).issuperset(omitted_keys):
             return await self._plan_import(get_min_interval(result))  # The window has grown.
+        if (
+            omitted_keys
+            and not snapshot
+            and _count_rows(result.omitted) > _count_rows(result.added)
+        ):
+            return await self._plan_import(-math.inf)  # The rest may not justify the window's move.
+        if not snapshot:
+            unlisted_paths = UnlistedPaths(listing, stored)
+            await unlisted_paths.require_absent_files(result.omitted)
+            result = await unlisted_paths.update_paths(result, files)
         expired_files = update_expired_files(
             record, result, zip(sources, files, strict=True), copies
         )
@@ -279,7 +301,7 @@ class _ImportPlanner:
 
         It could also undo the other import's record of which partition has a listed path.
         """
-        owners = {(path.resolved, part.identity) for part in stored for path in part.paths}
+        owners = {(name, part.identity) for part in stored for name in list_owned_names(part)}
         identities = {part.identity for part in stored}
         moved = {path for path, owner in owners ^ self._listed_owners if owner in identities}
         rules, import_count = self._options.rules, 0
@@ -289,7 +311,7 @@ class _ImportPlanner:
             self._listing is None
             or import_count != self._listed_import_count
             or not expired_keys.issuperset(self._listing.expired_keys)
-            or any(p.resolved in moved for item in self._listing.sources for p in item.paths)
+            or any(moved.intersection(list_names(path)) for path in self._listing.list_paths())
             or (
                 specification != self.listed_specification
                 and any(
@@ -383,7 +405,7 @@ class _ImportPlanner:
         """Read the new files again as the partitions were read that lack an added column.
 
         Return more prefixes, and the earlier_versions of decide_import. A file that equals such a
-        partition moves from written to known, unless --overwrite lets it replace the partition.
+        partition moves from written to known, unless it is to replace the partition.
         """
         groups = defaultdict(list)
         for part in stored:
@@ -401,7 +423,7 @@ class _ImportPlanner:
             ).items():
                 if not (equal := by_rows.get(get_rows_key(version))):
                     versions[version.identity] = version
-                elif self._options.rules.overwrite:
+                elif self._options.rules.overwrite or self._options.rules.replace:
                     prefixes.append((equal, written[index]))
                 else:
                     require_same_sampling_rate(version.name, version.negative_sampling_rate, equal)
@@ -474,10 +496,13 @@ def _add_estimates(result: ImportResult, specification: FeatureSpecification) ->
     return dataclasses.replace(result, distinct_feature_count=count, collision_rate=rate)
 
 
-def _get_event_time(
+def _count_rows(partitions: Sequence[Partition]) -> int:
+    return sum(part.summary.row_count for part in partitions)
+
+
+def _require_same_event_time(
     specifications: Sequence[tuple[str, FeatureSpecification]], rules: ImportRules
-) -> EventTime | None:
-    """Return the one that all named sources must have."""
+) -> None:
     names = {item.event_time or None: name for name, item in reversed(specifications)}
     if len(names) > 1:
         differences = "; ".join(
@@ -488,10 +513,8 @@ def _get_event_time(
             f"the event times differ: {differences}. They are fixed by a dataset's first import, "
             "so import into a new dataset, on which a model can warm-start"
         )
-    event_time = next(iter(names), None)
-    if rules.window and not event_time:
+    if rules.window and not any(names):
         raise InvalidInputError("--window needs a dataset that is imported with --time-column")
-    return event_time
 
 
 def _require_files(listing: Listing, replaced: Sequence[Partition]) -> None:

@@ -13,7 +13,13 @@ from dualgap.client.datasets.sources import Listing, Source
 from dualgap.client.datasets.table_mirrors import get_snapshot
 from dualgap.cluster.fork_server import fork_server
 from dualgap.files.listing import FileState
-from dualgap.files.locations import AnyLocation, RemotePath, format_location, parse_location
+from dualgap.files.locations import (
+    AnyLocation,
+    Location,
+    RemotePath,
+    format_location,
+    parse_location,
+)
 from dualgap.ingest.file_parts import FilePart, write_file, write_replies
 from dualgap.ingest.import_planning import (
     PartitionPlan,
@@ -36,6 +42,7 @@ from dualgap.ingest.parser_pool import (
 )
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.lake.snapshots import Snapshot
+from dualgap.protocol.file_paths import list_names
 from dualgap.protocol.records import FilePath, Partition
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts, select_dictionary
 from dualgap.runtime.concurrency import gather_results, run_blocking, start_shared_task
@@ -54,10 +61,13 @@ _PartKey = tuple[int, int, int, str]
 class LocalFiles:
     """The files of one import, and the processes that parse them."""
 
-    def __init__(self, options: ReadOptions, snapshot_id: int | None = None) -> None:
+    def __init__(
+        self, options: ReadOptions, snapshot_id: int | None = None, allow_missing: bool = False
+    ) -> None:
         self.descriptions: list[SourceDescription] = []
-        self._omitted_keys: list[int] = []
-        self._snapshot_id = snapshot_id
+        self._locations: list[Location] = []
+        self._expired: dict[bytes, int] = {}
+        self._snapshot_id, self._allow_missing = snapshot_id, allow_missing
         self._snapshot: Snapshot | None = None
         self._stated_options = self._options = options
         self._described: dict[bytes, tuple[SourceFile, SourceDescription]] = {}
@@ -84,7 +94,8 @@ class LocalFiles:
         if options is not None and options != self._stated_options:
             self._stated_options, self._described = options, {}
         pool, options = self._pool, self._stated_options
-        fork_server.start_process(next(map(parse_location, paths), None))
+        self._locations = list(map(parse_location, paths))
+        fork_server.start_process(next(iter(self._locations), None))
         states, listed = await self._list_files(paths)
         recalled = recall_descriptions(listed.values(), options, stored)
         keys = {name: file.compute_key() for name, file in listed.items()}
@@ -120,7 +131,7 @@ class LocalFiles:
         self.descriptions, self._options = unify_descriptions([item for _, item in items], options)
         byte_count = sum(file.byte_count for file in self._files if file not in recalled)
         self._bytes_per_core = max(1, byte_count / pool.process_count)
-        self._omitted_keys = list(expired.values())
+        self._expired = expired
 
     async def _list_files(
         self, paths: Sequence[AnyLocation]
@@ -132,7 +143,7 @@ class LocalFiles:
         self._snapshot = get_snapshot(table, self._snapshot_id)
         if table:
             return {}, {os.fsencode(file.name): file for file in identify_data_files(table)}
-        (states,) = await self._pool.collect_replies(ListFiles(locations))
+        (states,) = await self._pool.collect_replies(ListFiles(locations, self._allow_missing))
         return states, {
             name: identify_object(
                 path, os.fsdecode(name), state.byte_count, state.modification_time
@@ -185,12 +196,22 @@ class LocalFiles:
                 item,
                 partial(self._count_sample, index),
                 partial(self._write_file, blobs, index),
-                (_create_path(item),),
+                (_create_path(item.name, item.content_digest, item.read_key),),
                 (file.compute_key(),),
             )
             for index, (file, item) in enumerate(zip(self._files, self.descriptions, strict=True))
         ]
-        return Listing(sources, expired_keys=self._omitted_keys, snapshot=self._snapshot)
+        return Listing(
+            sources,
+            {name: frozenset(list_names(_create_path(name))) for name in map(str, self._locations)},
+            expired_keys=list(self._expired.values()),
+            snapshot=self._snapshot,
+            expired_paths=[
+                _create_path(str(parse_location(os.fsdecode(x)))) for x in self._expired
+            ],
+            can_inspect=lambda path: path.workers is None and bool(self._locate(path.resolved)),
+            inspect_files=self._inspect_files,
+        )
 
     async def close(self) -> None:
         tasks = [*self._prefetch_loops, *self._prefetches.values()]
@@ -198,6 +219,24 @@ class LocalFiles:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         self._pool.close()
+
+    def _locate(self, name: str) -> Location | None:
+        """A stored URI lacks its file system's options, so it needs those of a named one."""
+        location = parse_location(name)
+        if not isinstance(location, RemotePath):
+            return location if location.is_absolute() else None
+        named = (item for item in self._locations if isinstance(item, RemotePath))
+        return next((x / str(location.path) for x in named if x.origin == location.origin), None)
+
+    async def _inspect_files(
+        self, names: Sequence[str], stored: Sequence[Partition]
+    ) -> list[FilePath]:
+        files = LocalFiles(self._stated_options, allow_missing=True)
+        try:
+            await files.describe_files(list(filter(None, map(self._locate, names))), stored=stored)
+        finally:
+            await files.close()
+        return [_create_path(x.name, x.content_digest, x.read_key) for x in files.descriptions]
 
     async def _count_sample(self, index: int, start: int, row_count: int) -> SampleCounts:
         key = self._files[index], start, row_count
@@ -240,10 +279,9 @@ async def _replay_replies(replies: list[Segment | ParseResult]) -> ParseReplies:
         yield replies.pop(0)
 
 
-def _create_path(description: SourceDescription) -> FilePath:
-    name = description.name
-    resolved = name if "://" in name else os.path.realpath(name)
-    resolved = os.fsencode(resolved).decode(errors="backslashreplace")
-    aliases = () if resolved == name else (name,)
-    digest, read_key = description.content_digest, description.read_key
-    return FilePath(resolved, aliases, None, digest, read_key=read_key)
+def _create_path(name: str, content_digest: str = "", read_key: int = 0) -> FilePath:
+    forms = [name] if "://" in name else [os.path.realpath(name), name, os.path.abspath(name)]
+    resolved, *aliases = dict.fromkeys(
+        os.fsencode(form).decode(errors="backslashreplace") for form in forms
+    )
+    return FilePath(resolved, tuple(aliases), None, content_digest, read_key=read_key)

@@ -10,6 +10,7 @@ from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.schema.specification import FeatureSpecification
 
 SampleCounter = Callable[[int, int], Awaitable[SampleCounts]]
+FileInspector = Callable[[Sequence[str], Sequence[Partition]], Awaitable[list[FilePath]]]
 
 
 @dataclass(frozen=True)
@@ -31,10 +32,13 @@ class Source:
 class Listing:
     """The sources of one command, in order.
 
-    named_paths maps each argument of --on-workers to its forms relative to the import directories,
-    with and without symbolic links. empty_paths are the arguments under which no worker has a file.
-    expired_keys are those of the files that sources omits. With snapshot, the sources are the data
-    files of a table.
+    named_paths maps each argument to its forms with and without symbolic links, which are absolute
+    or relative to the import directories. empty_paths are those under which no worker has a file.
+    expired_keys and expired_paths are those of the files that sources omits. With snapshot, the
+    sources are the data files of a table.
+
+    inspect_files(names, stored) returns the present files among names, without a listing of their
+    directories. It takes the names of the stored paths for which can_inspect is true.
     """
 
     sources: Sequence[Source]
@@ -42,6 +46,12 @@ class Listing:
     empty_paths: Sequence[str] = ()
     expired_keys: Sequence[int] = ()
     snapshot: Snapshot | None = None
+    expired_paths: Sequence[FilePath] = ()
+    can_inspect: Callable[[FilePath], bool] = lambda _: False
+    inspect_files: FileInspector | None = None
+
+    def list_paths(self) -> list[FilePath]:
+        return [*(path for source in self.sources for path in source.paths), *self.expired_paths]
 
 
 # The arguments are the dataset's specification, if that exists, the keys of files to omit, and the

@@ -1,5 +1,6 @@
 """Sources that workers read from their own disks. No row passes through the client."""
 
+import dataclasses
 import math
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Iterator, Mapping, Sequence
@@ -78,10 +79,27 @@ class WorkerFiles:
         empty_paths = sorted(
             set(self._paths).intersection(*(item.empty_paths for _, item in listings))
         )
-        keys = {listed.file.compute_key() for _, item in listings for listed in item.files}
-        expired = sorted(keys & expired_keys)
+        keys = {listed: listed.file.compute_key() for _, item in listings for listed in item.files}
+        expired = {key: listed for listed, key in keys.items() if key in expired_keys}
+
+        async def inspect_files(
+            names: Sequence[str], stored: Sequence[Partition]
+        ) -> list[FilePath]:
+            files = WorkerFiles(self._connection, names)
+            return (await files.list_sources(options, frozenset(), stored)).list_paths()
+
+        listing = Listing(
+            (),
+            named_paths,
+            empty_paths,
+            list(expired),
+            snapshot,
+            [FilePath(listed.resolved, listed.aliases, ()) for listed in expired.values()],
+            lambda path: path.workers is not None,
+            inspect_files,
+        )
         if not (locations := _assign_workers(listings, expired_keys)):
-            return Listing((), named_paths, empty_paths, expired, snapshot)
+            return listing
         if options != self._options:
             self._options, self._descriptions = options, {}
 
@@ -110,7 +128,7 @@ class WorkerFiles:
         descriptions, unified_options = unify_descriptions(
             [known[group[0].file] for group in groups], options
         )
-        remote_ids = {worker.node_id for worker, listing in listings if listing.is_remote}
+        remote_ids = {worker.node_id for worker, item in listings if item.is_remote}
 
         def create_source(group: list[ListedFile], description: SourceDescription) -> Source:
             file = group[0].file
@@ -147,7 +165,7 @@ class WorkerFiles:
             return Source(description, count_sample, write_partition, tuple(paths), file_keys)
 
         sources = list(map(create_source, groups, descriptions))
-        return Listing(sources, named_paths, empty_paths, expired, snapshot)
+        return dataclasses.replace(listing, sources=sources)
 
     async def _list_files(self) -> tuple[list[tuple[NodeStatus, FileListing]], TableListing | None]:
         """Each worker that has a table reads its log, so that a differing copy is noticed."""

@@ -1,0 +1,35 @@
+# One record and one lookup for the file of a partition
+
+## Problem
+
+`--overwrite` used the resolved paths of the last listing, `dataset delete` the name at the first import, and the memory of expired files bypassed both. See [the bugs](bugs/bug-path-names-the-wrong-partition.md).
+
+## Decision
+
+`Partition.paths` is the record, and `protocol/file_paths.py` the lookup. An import changes a path only after it has looked at it (`client/datasets/unlisted_paths.py`).
+`Partition.name` follows a moved file.
+
+| A partition is listed under a new path, and its former path has | Result |
+|---|---|
+| The same content | It is a copy, and both paths name the partition |
+| No file | It has moved |
+| Other content | A rotation or a correction. A plain import adds that file, and `--overwrite` is refused as ambiguous unless the event times differ |
+| An unknown state: another kind of machine or another bucket | The path stays |
+
+| Option | Why not |
+|---|---|
+| Keep all paths ever seen | A new file under the name of an archived one would overwrite it |
+| Keep a former path if it exists | A pipeline that imports `archive/` and then `incoming/` would be refused after each rotation |
+| A symbolic link is always a path | `import latest --overwrite` would delete the previous hour. With other event times, a plain import adds the file |
+| A link to other times is never a path | The model test showed that `--overwrite` then doubles a rerun that corrects times. It is refused |
+| Match a client's relative path | It names another file in another working directory |
+| Read an outdated partition again only if its file has the added column | An unchanged object is described from the stored record, which does not know its columns. So each is read once, and replaced even if its rows are equal |
+
+## Costs
+
+A former path is hashed in each import that lists only the copy. Without event times, a link that leads to a new file needs `--append` or `--overwrite`, like any reused name.
+The first `--replace` or `--overwrite` after a column was added parses the listed files again, and their duals start from zero.
+
+## Changed tests
+
+`test_added_feature_needs_no_backfill_and_no_cold_start` and `test_workers_compare_a_file_after_a_directory_has_become_a_feature` asserted that `--replace` keeps partitions without the added column. They now assert that for a plain import.

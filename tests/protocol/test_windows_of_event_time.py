@@ -1,0 +1,156 @@
+"""Where a window is after an import. A file is written as its row counts by hour."""
+
+import itertools
+from collections import Counter
+
+import pytest
+
+from dualgap.errors import ConflictError
+from dualgap.protocol.import_decision import ImportRules, decide_import
+from dualgap.protocol.intervals import count_regular_rows, find_newest_interval
+from dualgap.protocol.records import FilePath, Partition
+from dualgap.protocol.windows import Window
+from dualgap.rows.summary import RowSummary
+
+HOUR = 3600
+FILE_IDS = itertools.count()
+
+
+def create_file(counts):
+    name = f"file-{next(FILE_IDS)}"
+    return Partition(
+        name,
+        name,
+        "",
+        RowSummary(sum(counts.values()), *[0] * 9, ()),
+        0,
+        paths=(FilePath(name),),
+        interval_row_counts=tuple((hour * HOUR, count) for hour, count in sorted(counts.items())),
+    )
+
+
+def create_hours(hours, row_count=1000):
+    return [create_file({hour: row_count}) for hour in hours]
+
+
+def import_files(before, files, hours=24, **rules):
+    stored, window = (before.partitions, before.window) if before else ((), Window(HOUR))
+    rules = ImportRules(window=hours * HOUR, **rules)
+    return decide_import(stored, files, (), (), rules, (), window)
+
+
+def get_first_hour(result):
+    return result.min_interval // HOUR
+
+
+@pytest.mark.parametrize("replace", [False, True])
+@pytest.mark.parametrize(
+    ("hours", "row_count"),
+    [([96], 20), ([40], 300), (range(720, 745), 100), (range(24, 49), 100), (range(50, 99, 2), 99)],
+)
+def test_thin_file_that_would_expire_most_rows_is_refused(hours, row_count, replace):
+    stored = import_files(None, files := create_hours(range(24)))
+    wrong = create_file(dict.fromkeys(hours, row_count))
+    with pytest.raises(ConflictError, match=f"{wrong.name}: .* of the 24000 rows .*--replace"):
+        import_files(stored, [*files, wrong], replace=replace)
+    assert import_files(stored, [wrong], replace=True).added == (wrong,)
+
+
+@pytest.mark.parametrize(
+    "counts", [{96: 1000}, {10**5: 9}, {30: 20}, {34: 1000}, dict.fromkeys(range(720, 728), 1000)]
+)
+def test_late_file_that_is_accepted_moves_nothing(counts):
+    stored = import_files(None, create_hours(range(24)))
+    result = import_files(stored, [create_file(counts)])
+    assert get_first_hour(result) == 0 and len(result.partitions) == 25
+    assert get_first_hour(import_files(result, create_hours([24]))) == 1
+
+
+@pytest.mark.parametrize("pause", [1, 12, 48, 1000])
+def test_window_follows_logs_that_resume_without_a_refusal(pause):
+    result = import_files(None, create_hours(range(24)))
+    for hour in range(24 + pause, 24 + pause + 12):
+        result = import_files(result, create_hours([hour]))
+        assert result.added
+    assert get_first_hour(result) == hour - 23
+
+
+@pytest.mark.parametrize("hours", [1, 2, 6, 24, 168])
+@pytest.mark.parametrize("night_row_count", [100, 20])
+def test_window_follows_each_quiet_hour(hours, night_row_count):
+    result = None
+    for hour in range(72):
+        row_count = 1000 if hour % 24 < 16 else night_row_count
+        result = import_files(result, create_hours([hour], row_count), hours)
+        assert get_first_hour(result) == hour - hours + 1
+
+
+def test_window_follows_logs_that_pause_every_night():
+    result = None
+    for hour in (hour for hour in range(240) if 9 <= hour % 24 < 18):
+        result = import_files(result, create_hours([hour]), 48)
+        assert get_first_hour(result) == hour - 47
+
+
+@pytest.mark.parametrize("hours", [range(24, 300), range(280, 300)])
+def test_catch_up_moves_the_window(hours):
+    stored = import_files(None, create_hours(range(24)))
+    assert get_first_hour(import_files(stored, create_hours(hours))) == 276
+
+
+def test_shorter_window_and_large_backfill_are_accepted():
+    stored = import_files(None, create_hours(range(1000, 1168)), 168)
+    assert len(import_files(stored, create_hours([1168], 20), 1).deleted) == 168
+    result = import_files(stored, create_hours(range(24), 10**6), 168)
+    assert result.partitions == stored.partitions and result.expired_file_count == 24
+
+
+@pytest.mark.parametrize(
+    "create_strays",
+    [
+        lambda hour: {10**5: 1},
+        lambda hour: {5000: 100},
+        lambda hour: {hour + 30: 50},
+        lambda hour: dict.fromkeys(range(hour + 25, hour + 125), 1),
+    ],
+    ids=["sentinel", "frequent_sentinel", "offset", "scattered"],
+)
+def test_strays_in_every_file_neither_move_nor_grow_the_window(create_strays):
+    result, files = None, []
+    for hour in range(150):
+        files.append(create_file({hour: 1000} | create_strays(hour)))
+        result = import_files(result, files[-1:], 3)
+        assert get_first_hour(result) == hour - 2
+        assert result.partitions == tuple(files[-3:])
+
+
+def test_minority_of_a_file_stays_while_it_is_inside_the_window():
+    stored = import_files(None, create_hours(range(100, 124)))
+    result = import_files(
+        stored, [create_file({0: 1000, 110: 20}), create_file({99: 1000, 101: 1})]
+    )
+    assert len(result.added) == 2
+
+
+def test_replacement_ignores_the_stored_window():
+    stored = import_files(None, create_hours(range(96, 102)))
+    files = [*create_hours(range(5)), create_file({5: 999, 100: 1})]
+    assert import_files(stored, files, replace=True).partitions == tuple(files)
+
+
+@pytest.mark.parametrize(
+    ("late_counts", "expected"),
+    [
+        ({720: 20}, 23),
+        ({720: 1000}, 23),
+        ({40: 20}, 23),
+        ({24: 20}, 24),
+        ({26: 1000}, 26),
+        (dict.fromkeys(range(720, 732), 1000), 731),
+    ],
+)
+def test_ages_count_from_late_rows_only_if_they_carry_the_weight(late_counts, expected):
+    files = [*create_hours(range(24)), create_file(late_counts)]
+    counts = count_regular_rows(files, None, HOUR)
+    assert counts == sum((Counter(dict(file.interval_row_counts)) for file in files), Counter())
+    assert find_newest_interval(counts, HOUR, half_life=12 * HOUR) == expected * HOUR
