@@ -1,7 +1,9 @@
 """`dualgap serve` and Client.serve_model."""
 
+import http.client
 import json
 import os
+import shutil
 import ssl
 import subprocess
 import urllib.error
@@ -147,6 +149,38 @@ def test_access_with_tls(tmp_path):
             assert predict_rows(server.url) == (200, expected)
         with pytest.raises(InvalidInputError, match="needs the node credential"):
             reader_client.serve_model("clicks", "0.0.0.0:0")
+
+
+def test_replaced_credentials_are_revoked(tmp_path):
+    def open_connection(directory):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.load_cert_chain(directory / "reader/certificate.pem", directory / "reader/key.pem")
+        return http.client.HTTPSConnection(server.url.removeprefix("https://"), context=context)
+
+    def is_served(connection):
+        try:
+            connection.request("GET", "/v1/ready")
+            return bool(connection.getresponse().read())
+        except OSError:
+            return False
+
+    old, new, used = (tmp_path / name for name in ("old", "new", "used"))
+    create_certificates(old)
+    create_certificates(new)
+    shutil.copytree(old, used)
+    with (
+        LocalCluster.start(None, 1, tls_directory=old) as cluster,
+        Client(cluster.urls, tls_directory=used, retry_timeout=60) as client,
+    ):
+        import_rows(client, "clicks", tmp_path)
+        train_version(client, "clicks", ROWS)
+        with client.serve_model("clicks", FREE_ADDRESS) as server:
+            connection = open_connection(old)
+            assert is_served(connection) and not is_served(open_connection(new))
+            shutil.copytree(new, used, dirs_exist_ok=True)
+            wait_until(lambda: is_served(open_connection(new)))
+            assert not is_served(connection) and not is_served(open_connection(old))
 
 
 def test_model_without_raw_columns_is_refused(shared_client, unique_name, tmp_path):

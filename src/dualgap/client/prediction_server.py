@@ -1,8 +1,8 @@
 """Scores raw rows over HTTP with a model's newest certified version (docs/serving.md)."""
 
+import asyncio
 import contextlib
 import re
-import socket
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -20,6 +20,7 @@ from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.formats.tables.columns import get_hashing
 from dualgap.formats.text import quote_text
 from dualgap.model.linear_model import Model
+from dualgap.runtime.tasks import TaskSet
 from dualgap.scoring.batch_scoring import load_batch_kernels, predict_rows
 from dualgap.transport.addresses import (
     format_address,
@@ -31,9 +32,10 @@ from dualgap.transport.calls import Router
 from dualgap.transport.http import add_ready_route, create_application, run_application
 from dualgap.transport.listener import bind_socket, open_listener
 from dualgap.transport.tcp import TcpNetwork
-from dualgap.transport.tls import load_tls
+from dualgap.transport.tls import TlsContext, load_tls, read_credential
 
 MAX_ROW_COUNT = 10_000
+CREDENTIAL_POLL_SECONDS = 1.0
 BYTE_OFFSET = re.compile(r"\(byte (\d+)\)$")
 EXCERPT_BYTES_BEFORE, EXCERPT_BYTES_AFTER = 45, 15
 REQUEST_SECONDS_BUCKETS = (0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 1.0)
@@ -65,25 +67,22 @@ class PredictionServer:
                 f"--listen {listen} is not a loopback address, so it needs the node credential "
                 "as --tls-directory (see `dualgap certs`), or --insecure"
             )
-        network = TcpNetwork(load_tls(tls_directory) if tls_directory and has_tls else None)
+        credential = read_credential(tls_directory) if tls_directory and has_tls else []
+        tls = load_tls(tls_directory) if tls_directory and has_tls else None
         with contextlib.ExitStack() as stack:
             # The port opens after the download, so that no connection waits for it.
             reader = stack.enter_context(create_reader())
             get_hashing(reader.model.metadata.specification)
             load_batch_kernels(reader.model)
-            listening_socket = stack.enter_context(bind_socket(listen))
-            address = format_address(host, listening_socket.getsockname()[1])
-            address = advertise or get_advertised_address(address)
-            self.url = f"{'https' if has_tls else 'http'}://{address}"
-            application = create_application(address)
-            _Routes(reader).add_routes(application)
-            self._listeners = contextlib.AsyncExitStack()
-            loop = LoopThread(self._listeners.aclose)
+            self._socket = stack.enter_context(bind_socket(listen))
+            address = format_address(host, self._socket.getsockname()[1])
+            self._address = advertise or get_advertised_address(address)
+            self.url = f"{'https' if has_tls else 'http'}://{self._address}"
+            self._routes, self._is_owner_only = _Routes(reader), not (has_tls or insecure)
+            self._listeners, self._tasks = contextlib.AsyncExitStack(), TaskSet()
+            loop = LoopThread(self._stop_serving)
             stack.callback(loop.close)
-            is_owner_only = not (has_tls or insecure)
-            loop.run_coroutine(
-                self._open_listener(listening_socket, network, application, is_owner_only)
-            )
+            loop.run_coroutine(self._start_serving(tls, credential))
             self._resources = stack.pop_all()
 
     def __enter__(self) -> Self:
@@ -95,17 +94,35 @@ class PredictionServer:
     def close(self) -> None:
         self._resources.close()
 
-    async def _open_listener(
-        self,
-        listening_socket: socket.socket,
-        network: TcpNetwork,
-        application: web.Application,
-        is_owner_only: bool,
-    ) -> None:
+    async def _start_serving(self, tls: TlsContext | None, credential: list[bytes]) -> None:
+        await self._open_listener(tls)
+        if tls and tls.directory:
+            self._tasks.start_task(self._follow_credential(tls.directory, credential))
+
+    async def _stop_serving(self) -> None:
+        self._tasks.cancel_tasks()
+        await self._tasks.join_tasks()
+        await self._listeners.aclose()
+
+    async def _follow_credential(self, directory: Path, loaded: list[bytes]) -> None:
+        """A new listener also ends the connections of the replaced credentials."""
+        while True:
+            await asyncio.sleep(CREDENTIAL_POLL_SECONDS)
+            try:
+                if (current := read_credential(directory)) == loaded:
+                    continue
+                tls, loaded = load_tls(directory), current
+            except (OSError, InvalidInputError):  # The files are only partly replaced.
+                continue
+            await self._listeners.aclose()
+            await self._open_listener(tls)
+
+    async def _open_listener(self, tls: TlsContext | None) -> None:
+        application = create_application(self._address)
+        self._routes.add_routes(application)
         create_protocol = await self._listeners.enter_async_context(run_application(application))
-        await self._listeners.enter_async_context(
-            open_listener(listening_socket, network, Router(), create_protocol, is_owner_only)
-        )
+        arguments = self._socket.dup(), TcpNetwork(tls), Router(), create_protocol
+        await self._listeners.enter_async_context(open_listener(*arguments, self._is_owner_only))
 
 
 class _Routes:

@@ -64,6 +64,12 @@ def load_tls(directory: Path) -> TlsContext:
     return TlsContext(client, server, directory.absolute())
 
 
+def read_credential(directory: Path) -> list[bytes]:
+    """Return the files of load_tls, for a caller that detects their replacement."""
+    names = AUTHORITY_FILE, CLIENT_AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
+    return [(directory / name).read_bytes() for name in names]
+
+
 def get_peer_access(transport: asyncio.BaseTransport) -> Access:
     """Return the level that the certificate's organizational unit names; NODE without TLS."""
     if transport.get_extra_info("sslcontext") is None:
