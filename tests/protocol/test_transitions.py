@@ -138,6 +138,15 @@ def test_retention_keeps_newest_certified_and_recent_versions():
     ]
 
 
+def test_unpinning_removes_a_version_that_only_its_pin_has_retained():
+    root = transitions.pin_version(run_job(Root(), "first", 1, "certified"), "m", "1", True)
+    for index in range(6):
+        root = run_job(root, f"job-{index}", 1, "certified")
+    for _ in range(2):
+        root = transitions.pin_version(root, "m", "1", False)
+        assert [version.version for version in root.models["m"].versions] == [3, 4, 5, 6, 7]
+
+
 @pytest.mark.parametrize(("model", "expected_number"), [("m", 8), ("production", 1)])
 def test_promotion_appends_one_version(model, expected_number):
     root = transitions.promote_version(IDLE_ROOT, model, "m", "2", 0.0)

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import logging
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgspec
@@ -446,12 +447,13 @@ class Operations:
         """
         root = self._writer.root
         latest = transitions.get_version(root, model, "latest")
-        served = transitions.find_certified_version(root, model) or latest
+        certified = [item for item in root.models[model].versions if item.certified]
         checked = transitions.get_version(transition(root), model, "latest")
-        expected, actual = [
-            _describe_target((await read_stored_index(self._term, version))[1])
-            for version in (served, checked)
-        ]
+        expected = actual = _describe_target((await read_stored_index(self._term, checked))[1])
+        for served in reversed(certified or [latest]):
+            with suppress(LostRecordError):  # A new version is the remedy for lost weights.
+                expected = _describe_target((await read_stored_index(self._term, served))[1])
+                break
         if actual != expected:
             raise ConflictError(
                 f"model {model!r} is protected and has {expected}, but the new version has "

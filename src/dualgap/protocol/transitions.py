@@ -404,10 +404,12 @@ def get_pin_target(root: Root, model: str, selector: str, is_pinned: bool) -> Ve
 
 
 def pin_version(root: Root, model: str, selector: str, is_pinned: bool) -> Root:
-    """An unpinned version stays until the model's next version applies retention."""
+    """Unpinning applies retention at once, because a model may get no further version."""
     version = replace(get_pin_target(root, model, selector, is_pinned), pinned=is_pinned)
     record = root.models[model]
-    versions = (version if other.version == version.version else other for other in record.versions)
+    versions = [version if other.version == version.version else other for other in record.versions]
+    if not is_pinned:
+        versions = list(_apply_retention(versions, record))
     unpinned = record.last_unpinned if is_pinned else version
     return _set_model(
         root, model, replace(record, versions=tuple(versions), last_unpinned=unpinned)
