@@ -13,7 +13,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.errors import DualgapError
+from dualgap.errors import UnavailableError
 from dualgap.files.listing import FileState
 from dualgap.files.locations import parse_location
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
@@ -143,7 +143,7 @@ class ParserPool:
             except BaseException as error:
                 parser.close()  # A reply may be in flight.
                 if isinstance(error, ConnectionError):
-                    raise DualgapError(
+                    raise UnavailableError(  # Another worker or attempt can succeed.
                         f"a parser process exited during {_format_request(request)}"
                     ) from error
                 raise

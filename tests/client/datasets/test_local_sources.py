@@ -9,7 +9,7 @@ import pytest
 
 from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.cluster.fork_server import ForkServer, fork_server
-from dualgap.errors import DualgapError, InvalidInputError
+from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
@@ -77,7 +77,7 @@ async def test_exit_of_a_parser_is_an_error():
     connection, remote = socket.socketpair()
     connection.setblocking(False)
     remote.close()
-    with pytest.raises(DualgapError, match="a parser process exited during ListFiles"):
+    with pytest.raises(UnavailableError, match="a parser process exited during ListFiles"):
         await ParserPool(1, lambda: connection).collect_replies(ListFiles([b"."]))
 
 
