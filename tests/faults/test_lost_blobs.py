@@ -103,7 +103,10 @@ def test_importing_a_file_again_restores_its_partition(tmp_path, lost_blob):
         assert [partition.identity for partition in result.restored] == identities[:2]
         partitions = client.get_dataset("rows").partitions
         assert [partition.identity for partition in partitions] == identities
-        assert [path.resolved for path in partitions[1].paths] == [str(compressed_path)]
+        assert [path.resolved for path in partitions[1].paths] == [
+            str(compressed_path),
+            str(paths[1]),
+        ]
         expected = stored[0], replace(stored[1], paths=partitions[1].paths), stored[2]
         # Without its block list, a partition gets the block size of the second import.
         assert (partitions == expected) == (lost_blob == "segment")
