@@ -46,3 +46,9 @@ def test_last_listing_becomes_the_paths():
 def test_reused_name_belongs_to_its_last_partition():
     partitions = decode_partitions(2, [{"workers": [worker]} for worker in "aba"])
     assert [part.paths[0].is_reused for part in partitions] == [True, False, False]
+
+
+def test_record_with_paths_keeps_them():
+    paths = (FilePath("/disk/log", ("/logs/log",), content_digest="digest"),)
+    (partition,) = decode_partitions(3, [{"paths": paths, "unterminated_length": 0}])
+    assert (partition.paths, partition.unterminated_length) == (paths, 0)

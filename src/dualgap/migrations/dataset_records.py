@@ -7,6 +7,8 @@ from dualgap.protocol.records import MAX_RECORDED_WORKERS, Dataset, FilePath
 from dualgap.storage.digests import Buffer
 from dualgap.storage.records import decode_record
 
+FIRST_VERSION_WITH_PATHS = 3
+
 
 class _Origin(msgspec.Struct, frozen=True):
     """A worker's file in the last listing of release 0.3.0. name has no symbolic links."""
@@ -48,7 +50,7 @@ class _Dataset(msgspec.Struct, frozen=True):
 def decode_dataset(content: Buffer) -> Dataset:
     """Decode the record of any release."""
     dataset = decode_record(content, Dataset)
-    if content[0] == Dataset.record_version:
+    if content[0] >= FIRST_VERSION_WITH_PATHS:
         return dataset
     old = decode_record(content, _Dataset)
     partitions, later_paths = [], set[tuple[str, tuple[str, ...] | None]]()
