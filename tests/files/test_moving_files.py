@@ -7,10 +7,12 @@ from pathlib import Path
 
 import pytest
 
+from dualgap import predict_files
 from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.errors import InvalidInputError
 from dualgap.files.listing import MAX_WALK_COUNT, list_partition_files
 from dualgap.ingest.parser_pool import ListFiles, ParserPool
+from dualgap.scoring import evaluation, file_scoring
 from dualgap.worker import file_listing
 from tests.ingest.support import write_lines, write_rows
 
@@ -171,3 +173,25 @@ def test_local_import_succeeds_if_a_stored_file_expires_after_it_is_hashed(
     monkeypatch.setattr(LocalFiles, "describe_files", describe_and_remove)
     added = shared_client.import_files(unique_name, paths).added
     assert [part.summary.row_count for part in added] == [2]
+
+
+@pytest.mark.parametrize("rotate", [rotate_by_renaming, rotate_by_copying])
+def test_scoring_refuses_a_log_that_is_rotated_after_its_listing(
+    shared_client, unique_name, tmp_path, monkeypatch, rotate
+):
+    open_source = evaluation.open_source
+
+    def rotate_and_open(path, *arguments, **options):
+        rotate(path, tmp_path / "web.1")
+        return open_source(path, *arguments, **options)
+
+    shared_client.import_files(unique_name, write_rows(tmp_path / "web", 30))
+    shared_client.train_model(unique_name, unique_name, l2=0.1)
+    model = shared_client.download_model(unique_name)
+    for module, score_files in (
+        (evaluation, evaluation.evaluate_files),
+        (file_scoring, predict_files),
+    ):
+        monkeypatch.setattr(module, "open_source", rotate_and_open)
+        with pytest.raises(InvalidInputError, match="web was moved, replaced or truncated"):
+            list(score_files(write_rows(tmp_path / "web", 30), model))

@@ -64,12 +64,28 @@ class FileState(NamedTuple):
 def list_partition_files(
     paths: Sequence[AnyLocation], keep_duplicates: bool = False
 ) -> list[Location]:
+    return [path for path, _ in list_partition_states(paths, keep_duplicates)]
+
+
+def iterate_unmoved_files(files: Iterable[tuple[Location, FileState]]) -> Iterator[Location]:
+    """Check each local file once the caller has read it. Readers compare an object's revision."""
+    for path, state in files:
+        yield path
+        if isinstance(path, Path):
+            require_unmoved(path, state)
+
+
+def list_partition_states(
+    paths: Sequence[AnyLocation], keep_duplicates: bool = False
+) -> list[tuple[Location, FileState]]:
     """Expand directories recursively, in natural order. A file that is named twice counts once.
 
     With keep_duplicates, the order is that of paths, and lexicographic within a directory.
     """
-    files = [file for found in list_files(list(map(parse_location, paths))) for file in found]
-    return files if keep_duplicates else select_distinct_files(files)
+    listing = list_files(list(map(parse_location, paths)))
+    items = [item for found in listing for item in found.items()]
+    states = dict(items)
+    return items if keep_duplicates else [(x, states[x]) for x in select_distinct_files(states)]
 
 
 def list_files(

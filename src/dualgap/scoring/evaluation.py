@@ -6,8 +6,9 @@ from functools import partial
 from typing import Any
 
 from dualgap.errors import InvalidInputError, InvalidRowError
+from dualgap.files.listing import iterate_unmoved_files, list_partition_states
 from dualgap.files.locations import AnyLocation, list_locations
-from dualgap.formats.readers import list_partition_files, open_source, read_batches
+from dualgap.formats.readers import open_source, read_batches
 from dualgap.formats.source import NO_EXTRA_COLUMNS, Batch
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
 from dualgap.model import metrics
@@ -72,7 +73,7 @@ def evaluate_files(
         raise InvalidInputError(f"--negative-sampling-rate does not apply to the {loss} loss")
     parts, groups, pending_row_count = list[MetricSums](), GroupSums(model, MAX_BIN_COUNT), 0
     value_matches: tuple[ValueMatches, ...] = ()
-    for path in list_partition_files(list_locations(paths)):
+    for path in iterate_unmoved_files(list_partition_states(list_locations(paths))):
         source = open_source(
             path,
             options,

@@ -8,8 +8,9 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from dualgap.files.listing import iterate_unmoved_files, list_partition_states
 from dualgap.files.locations import AnyLocation, list_locations
-from dualgap.formats.readers import list_partition_files, open_source, read_source
+from dualgap.formats.readers import open_source, read_source
 from dualgap.formats.source import Source
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
 from dualgap.model.linear_model import Model
@@ -29,21 +30,19 @@ def predict_files(
 
 def open_sources(
     paths: AnyLocation | Sequence[AnyLocation], model: Model, options: ReadOptions | None
-) -> list[Source]:
+) -> Iterator[Source]:
     """Open the files for reading without labels, with the feature specification of model."""
     _import_lazy_modules()
     options = options or ReadOptions()
     specification = model.metadata.specification
+    files = list_partition_states(list_locations(paths), keep_duplicates=True)
     # Opening every file first refuses a mismatch before there is any output.
-    sources = [
-        open_source(path, options, specification, needs_labels=False)
-        for path in list_partition_files(list_locations(paths), keep_duplicates=True)
-    ]
-    for source in sources:
+    sources = [open_source(path, options, specification, needs_labels=False) for path, _ in files]
+    for source, _ in zip(sources, iterate_unmoved_files(files), strict=True):
         source.validate_columns = partial(
             validate_column_spellings, model=model, options=source.request.options
         )
-    return sources
+        yield source
 
 
 @delay_forks_during_first_call
