@@ -402,7 +402,10 @@ def list_struct_fields(parent: str, names: Iterable[str]) -> list[str]:
 
 def list_parent_names(name: str) -> list[str]:
     """Return the names of the structs that may have this field, from the inside out."""
-    return [name[:index] for index in reversed(range(len(name))) if name[index] == "."]
+    names = []
+    while "." in name:
+        names.append(name := name.rpartition(".")[0])
+    return names
 
 
 def _adopt_numeric_columns(

@@ -121,7 +121,7 @@ class ModelColumns:
         self, index: KeyIndex, unknown_keys: list[str], name: str, path: str
     ) -> FieldKey | None:
         field = self._match_key(index, name, path)
-        if not field or self.is_in_column(name, field.path):
+        if not field or (field.path and self.is_in_column(name, field.path)):
             if not field and name not in self._omissible_names:
                 raise InvalidInputError(f"table has 0 columns named {name!r}; expected 1")
             if unknown_keys:
@@ -130,12 +130,12 @@ class ModelColumns:
 
     def _match_key(self, index: KeyIndex, name: str, path: str) -> FieldKey | None:
         """Find the longest key that is path or starts it."""
-        for prefix in [path, *(list_parent_names(path) if self._has_structs else ())]:
-            if len(keys := index.get(prefix, ())) > 1:
-                raise InvalidInputError(f"table has {len(keys)} columns named {name!r}; expected 1")
-            if keys:
-                return FieldKey(keys[0], path[len(prefix) + 1 :])
-        return None
+        prefix = path
+        while self._has_structs and prefix not in index and "." in prefix:
+            prefix = prefix.rpartition(".")[0]
+        if len(keys := index.get(prefix, ())) > 1:
+            raise InvalidInputError(f"table has {len(keys)} columns named {name!r}; expected 1")
+        return FieldKey(keys[0], path[len(prefix) + 1 :]) if keys else None
 
     def _list_unknown_keys(self, keys: Iterable[str], prefix: str) -> list[str]:
         return [
