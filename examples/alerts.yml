@@ -1,5 +1,5 @@
 # Prometheus alert rules for dualgap. Scrape all coordinators of a cluster in one scrape job whose
-# name starts with "dualgap". Each reports the whole cluster, so most rules drop `instance`.
+# name starts with "dualgap". Each reports the whole cluster, so most rules drop `instance` and `pod`.
 groups:
   - name: dualgap-availability
     rules:
@@ -10,13 +10,13 @@ groups:
         annotations:
           summary: "Coordinator {{ $labels.instance }} does not answer."
       - alert: DualgapAllCoordinatorsDown
-        expr: max without (instance) (up{job=~"dualgap.*"}) == 0
+        expr: max without (instance, pod) (up{job=~"dualgap.*"}) == 0 or absent(up{job=~"dualgap.*"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No coordinator answers, so no model can be read or trained."
       - alert: DualgapNoLeader
-        expr: max without (instance) (dualgap_leader_reachable) == 0
+        expr: max without (instance, pod) (dualgap_leader_reachable) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -42,27 +42,27 @@ groups:
         annotations:
           summary: "The p99 of version reads on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
       - alert: DualgapMetadataNodeAbsent
-        expr: max without (instance) (dualgap_nodes{role="metadata", state="absent"}) > 0
+        expr: max without (instance, pod) (dualgap_nodes{role="metadata", state="absent"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} metadata nodes do not answer. Restart them before the quorum is lost."
       - alert: DualgapServerAbsent
-        expr: max without (instance) (dualgap_nodes{role="server", state="absent"}) > 0
+        expr: max without (instance, pod) (dualgap_nodes{role="server", state="absent"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers send no heartbeat. Restart or drain them."
       - alert: DualgapWorkerAbsent
-        expr: max without (instance) (dualgap_nodes{role="worker", state="absent"}) > 0
+        expr: max without (instance, pod) (dualgap_nodes{role="worker", state="absent"}) > 0
         for: 10m
         labels: {severity: info}
         annotations:
           summary: "{{ $value }} workers send no heartbeat. Restart or drain them."
       - alert: DualgapWorkersAbsent
         expr: |
-          sum without (instance, state) (dualgap_nodes{role="worker", state="absent"})
-            / sum without (instance, state) (dualgap_nodes{role="worker", state!="draining"}) > 0.1
+          sum without (instance, pod, state) (dualgap_nodes{role="worker", state="absent"})
+            / sum without (instance, pod, state) (dualgap_nodes{role="worker", state!="draining"}) > 0.1
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -71,25 +71,25 @@ groups:
   - name: dualgap-storage
     rules:
       - alert: DualgapBlobsMissing
-        expr: max without (instance) (dualgap_missing_blobs) > 0
+        expr: max without (instance, pod) (dualgap_missing_blobs) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} blobs have no reachable replica. Restart absent servers with their disks."
       - alert: DualgapBlobsUnderReplicated
-        expr: max without (instance) (dualgap_under_replicated_blobs) > 0
+        expr: max without (instance, pod) (dualgap_under_replicated_blobs) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} blobs have too few replicas, and repair has not completed."
       - alert: DualgapServerDiskLow
-        expr: min without (instance) (dualgap_server_free_disk_bytes) < 10e9
+        expr: min without (instance, pod) (dualgap_server_free_disk_bytes) < 10e9
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.node }} has {{ $value | humanize }}B of free disk space."
       - alert: DualgapServerDiskFull
-        expr: max without (instance) (dualgap_unwritable_servers) > 0
+        expr: max without (instance, pod) (dualgap_unwritable_servers) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -98,25 +98,25 @@ groups:
   - name: dualgap-training
     rules:
       - alert: DualgapJobFailed
-        expr: max without (instance) (dualgap_job_state{state="failed"}) == 1
+        expr: max without (instance, pod) (dualgap_job_state{state="failed"}) == 1
         labels: {severity: warning}
         annotations:
           summary: "The newest job of model {{ $labels.model }} ended without a certificate."
       # A job that waits for other jobs has no such series.
       - alert: DualgapTrainingStalled
-        expr: min without (instance) (dualgap_job_commit_age_seconds) > 300
+        expr: min without (instance, pod) (dualgap_job_commit_age_seconds) > 300
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The job of model {{ $labels.model }} has committed no round for {{ $value | humanizeDuration }}."
       # For daily retraining. Restrict the rule to the served models with {model=~"..."}.
       - alert: DualgapModelStale
-        expr: min without (instance) (dualgap_model_certified_age_seconds) > 26 * 3600
+        expr: min without (instance, pod) (dualgap_model_certified_age_seconds) > 26 * 3600
         labels: {severity: warning}
         annotations:
           summary: "The certified version of {{ $labels.model }} is {{ $value | humanizeDuration }} old."
       - alert: DualgapModelsOmitted
-        expr: max without (instance) (dualgap_omitted_models) > 0
+        expr: max without (instance, pod) (dualgap_omitted_models) > 0
         for: 1h
         labels: {severity: warning}
         annotations:

@@ -25,3 +25,13 @@ def test_script_reports_an_unavailable_cluster(tmp_path, script, failed_command)
     environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
     result = subprocess.run([EXAMPLES / name, *arguments], cwd=tmp_path, env=environment)
     assert result.returncode == 4
+
+
+def test_failed_market_stops_no_other(tmp_path):
+    (tmp_path / "dualgap").write_text('#!/bin/sh\necho "$5"; [ "$5" != conversion-it ] || exit 2\n')
+    (tmp_path / "dualgap").chmod(0o755)
+    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    command = [EXAMPLES / "markets.sh", "logs", "it", "us"]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert result.stdout.split()[-2:] == ["click-us", "conversion-us"]
+    assert (result.returncode, result.stderr) == (2, "model conversion-it was not refreshed\n")

@@ -113,6 +113,8 @@ def test_local_cluster_is_stopped_before_its_upgrade(tmp_path, cache, release):
     try:
         with pytest.raises(ConflictError, match="earlier release; stop it first"):
             LocalCluster.start(directory, None, is_detached=True)
+        with pytest.raises(ConflictError, match="earlier release; stop it first"):
+            LocalCluster(directory).restart_nodes(["server-0"])
     finally:
         LocalCluster(directory).stop()
     with LocalCluster.start(directory, None) as cluster, Client(cluster.urls) as client:

@@ -261,6 +261,7 @@ class LocalCluster:
         node_ids = list(node_ids)
         with lock_layout(self.directory):
             layout = read_layout(self.directory)
+            _require_current_release(layout)
             layout.owner = layout.owner if is_process_running(layout.owner) else None
             write_layout(self.directory, layout)  # On a full disk, fails before a node is killed.
         self.kill_nodes(node_ids)
@@ -355,12 +356,19 @@ def _load_node_credential(layout: Layout) -> TlsContext | None:
     return load_tls(Path(layout.tls_directory)) if layout.tls_directory else None
 
 
+def _require_current_release(layout: Layout) -> None:
+    """Only a start of all nodes upgrades a cluster."""
+    if layout.format_version != DIRECTORY_FORMAT_VERSION:
+        raise ConflictError(
+            "the cluster was started by an earlier release; stop it first, and then start it"
+        )
+
+
 def _retire_layout(previous: Layout, layout: Layout) -> bool:
     """Kill the nodes that layout no longer has. Return whether previous had a running node."""
     if not any(is_process_running(node.process) for node in previous.nodes):
         return False
-    if previous.format_version != DIRECTORY_FORMAT_VERSION:
-        raise ConflictError("the cluster is running an earlier release; stop it first")
+    _require_current_release(previous)
     for name in ("tls_directory", "import_directory", "thread_count", "owner"):
         if getattr(previous, name) != getattr(layout, name):
             raise ConflictError(

@@ -43,3 +43,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, model: running}
             exp_annotations: {summary: "The job of model running has committed no round for 20m 0s."}
+  - interval: 1m  # Service discovery labels each pod, and drops the targets of deleted ones.
+    input_series:
+      - {series: 'up{job="dualgap",instance="a",pod="a"}', values: 0x10 stale}
+      - {series: 'up{job="dualgap",instance="b",pod="b"}', values: 1x10 stale}
+    alert_rule_test:
+      - {alertname: DualgapAllCoordinatorsDown, eval_time: 9m, exp_alerts: []}
+      - alertname: DualgapAllCoordinatorsDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No coordinator answers, so no model can be read or trained."}
