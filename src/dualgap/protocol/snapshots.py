@@ -15,6 +15,7 @@ class Snapshot(msgspec.Struct, frozen=True):
     """root is the encoded result of remove_cluster_state, and blobs are all that it references.
 
     restored_cluster_id is that of the backup that was last restored into this cluster, or empty.
+    store_id distinguishes the cluster from a copy, and sequence is that of the committed root.
     """
 
     cluster_id: str
@@ -22,6 +23,8 @@ class Snapshot(msgspec.Struct, frozen=True):
     created_at: float
     root: bytes
     blobs: list[Digest]
+    store_id: str
+    sequence: int
 
 
 class TakeSnapshot(Request[Snapshot], frozen=True):

@@ -11,38 +11,8 @@ import pytest
 from dualgap.client.backups import store as store_module
 from dualgap.client.backups.store import BackupStore
 from dualgap.errors import ConflictError, FormatVersionError, InvalidInputError, NotFoundError
-from dualgap.protocol.records import Root
-from dualgap.protocol.snapshots import Snapshot
-from dualgap.storage.digests import compute_digest
-from dualgap.storage.records import encode_record
-
-
-@pytest.fixture
-def store(tmp_path, monkeypatch):
-    monkeypatch.setattr(store_module.os, "fsync", lambda _: None)
-    return BackupStore(tmp_path / "backups")
-
-
-def write_backup(store, text, is_full=False, cluster_ids=("a", ""), is_completed=True):
-    """Each character of text is a blob."""
-    contents = {compute_digest(item.encode() * 8): item.encode() * 8 for item in text}
-    backup_id = store.create_backup_id()
-    snapshot = Snapshot(*cluster_ids, 0.0, encode_record(Root()), list(contents))
-    if manifest := store.begin_backup(backup_id, snapshot, is_full):
-        for key in manifest.blobs.items():
-            if key[1] == backup_id:
-                store.write_blob(key, contents[key[0]])
-        return store.complete_backup(backup_id) if is_completed else None
-    return None
-
-
-def read_stored_text(store):
-    return "".join(sorted(path.read_text()[0] for path in store.location.glob("blobs/*")))
-
-
-def find_blob_path(store, character):
-    (path,) = store.location.glob(f"blobs/{compute_digest(character.encode() * 8)}.*")
-    return path
+from tests.client.backups.support import find_blob_path, read_stored_text, write_backup
+from tests.client.backups.support import store as store
 
 
 def test_pruning_erases_the_blobs_that_only_deleted_backups_have(store):
@@ -112,9 +82,9 @@ def test_location_belongs_to_one_cluster_and_its_restored_successor(store):
 def test_later_format_is_neither_read_nor_changed(store):
     write_backup(store, "a")
     path = store.location / "manifests" / f"{write_backup(store, 'b').backup_id}.json"
-    path.write_text(json.dumps({"format_version": 2}))
+    path.write_text(json.dumps({"format_version": 3}))
     for operation in lambda: write_backup(store, "c"), lambda: store.prune_backups(1):
-        with pytest.raises(FormatVersionError, match="format_version=2"):
+        with pytest.raises(FormatVersionError, match="format_version=3"):
             operation()
     assert read_stored_text(store) == "ab"
 
@@ -143,11 +113,15 @@ def test_delayed_deletion_damages_no_later_backup(store, monkeypatch, is_interru
     write_backup(store, "a")
     deleted_paths = []
 
+    def delay_deletions(function, items):
+        is_deletion = function is store_module._delete_file
+        list(map(deleted_paths.append if is_deletion else function, items))
+
     def prune_slowly():
         with monkeypatch.context() as patch:
             patch.setattr(store, "create_backup_id", lambda: f"00000002-{'0' * 16}")
             write_backup(store, "b")
-            patch.setattr(store_module, "_call_in_threads", lambda _, x: deleted_paths.extend(x))
+            patch.setattr(store_module, "_call_in_threads", delay_deletions)
             store.prune_backups(1)
 
     run_before_write(monkeypatch, prune_slowly, is_interrupted)
@@ -161,24 +135,28 @@ def test_delayed_deletion_damages_no_later_backup(store, monkeypatch, is_interru
 
 def test_pruning_repeats_a_listing_that_has_missed_a_manifest(store, monkeypatch):
     """A paged listing can omit a manifest that is created while its predecessor is deleted."""
+    write_backup(store, "a")
     backup = write_backup(store, "ab")
-    list_referenced_blobs, list_backup_ids = store._list_referenced_blobs, store.list_backup_ids
+    list_manifests, list_backup_ids = store._list_manifests, store.list_backup_ids
 
     def omit_manifests(_):
         monkeypatch.setattr(store, "list_backup_ids", list_backup_ids)
         return []
 
-    def list_after_omission():
+    def list_after_omission(newest_id):
         monkeypatch.setattr(store, "list_backup_ids", omit_manifests)
-        return list_referenced_blobs()
+        return list_manifests(newest_id)
 
-    monkeypatch.setattr(store, "_list_referenced_blobs", list_after_omission)
+    monkeypatch.setattr(store, "_list_manifests", list_after_omission)
     store.prune_backups(1)
     assert store.verify_backup(None) == backup
 
 
+@pytest.mark.parametrize("has_cancellations", [False, True])
 @pytest.mark.parametrize("seed", range(150))
-def test_interleaved_and_interrupted_commands_damage_no_backup(store, monkeypatch, seed):
+def test_interleaved_and_interrupted_commands_damage_no_backup(
+    store, monkeypatch, seed, has_cancellations
+):
     """One thread runs at a time. Its weight makes it rare, like a paused process, or frequent."""
     generator, local = random.Random(seed), threading.local()
     has_stopped, permits, errors = threading.Semaphore(0), {}, []
@@ -200,8 +178,10 @@ def test_interleaved_and_interrupted_commands_damage_no_backup(store, monkeypatc
         permit.acquire()
         for _ in range(3):
             try:
-                if generator.random() < 0.5:
+                if (choice := generator.random()) < 0.5:
                     write_backup(store, generator.sample("abcdef", 3))
+                elif has_cancellations and choice < 0.75:
+                    store.cancel_incomplete_backups()
                 else:
                     store.prune_backups(1)
             except Interruption:
@@ -211,7 +191,7 @@ def test_interleaved_and_interrupted_commands_damage_no_backup(store, monkeypatc
         del permits[permit]
         has_stopped.release()
 
-    for name in "_read_file", "_write_file", "_delete_file":
+    for name in "_read_file", "_write_file", "_rename_temporary_file", "_delete_file":
         monkeypatch.setattr(store_module, name, add_switch(getattr(store_module, name)))
     monkeypatch.setattr(BackupStore, "_list_files", add_switch(BackupStore._list_files))
     monkeypatch.setattr(store_module, "_call_in_threads", lambda *pair: list(map(*pair)))
@@ -226,6 +206,8 @@ def test_interleaved_and_interrupted_commands_damage_no_backup(store, monkeypatc
         complete_ids = set(store.list_backup_ids()) & set(store.list_backup_ids("json"))
         for backup_id in None, *complete_ids:
             store.verify_backup(backup_id)
+        sequences = [store.read_manifest(item).sequence for item in sorted(complete_ids)]
+        assert sequences == sorted(sequences)
     assert errors == []
     last = write_backup(store, "ab")
     store.prune_backups(1)

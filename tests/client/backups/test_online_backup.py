@@ -1,6 +1,8 @@
 """Backups of running clusters, and restores into others."""
 
+import errno
 import json
+import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +11,7 @@ import numpy as np
 import pytest
 
 from dualgap import Client, LocalCluster, ModelReader, create_job_options
+from dualgap.client.backups import store as store_module
 from dualgap.client.backups.store import BackupStore
 from dualgap.cluster.certificates import create_certificates
 from dualgap.errors import (
@@ -229,6 +232,84 @@ def test_killed_commands_can_be_repeated(source, target, tmp_path):
     assert read_state(target[1]) == ({}, {}, ())
     target[1].restore_backup(tmp_path)
     assert_restored_models(target[1], source[1])
+
+
+def test_corrupt_file_is_copied_again(source, backup_directory):
+    path = max(backup_directory.glob("blobs/*"), key=lambda path: path.stat().st_size)
+    path.write_bytes(path.read_bytes()[::-1])
+    backup = source[1].create_backup(backup_directory)
+    assert backup.copied_byte_count == path.stat().st_size
+    Client.prune_backups(backup_directory, 1)
+    assert Client.verify_backup(backup_directory) == backup and not path.exists()
+
+
+def test_archived_objects_are_copied_again(source, bucket, unique_name):
+    command = f"backup s3://logs/{unique_name} --cluster {source[0].url} --keep-last 2 --json"
+    bucket.run_command(command)
+    objects = bucket.client.list_objects_v2(Bucket="logs", Prefix=f"{unique_name}/blobs/")
+    item = max(objects["Contents"], key=lambda item: item["Size"])
+    location = {"Bucket": "logs", "Key": item["Key"]}
+    bucket.client.copy_object(**location, CopySource=location, StorageClass="GLACIER")
+    assert json.loads(bucket.run_command(command))["copied_bytes"] == item["Size"]
+    bucket.run_command(f"restore s3://logs/{unique_name} --verify-only")
+    assert len(json.loads(bucket.run_command(command))["pruned_backups"]) == 1
+
+
+def test_overlapping_backup_leaves_the_newest_state(target, tmp_path, monkeypatch):
+    """The paused backup has the highest id, but its snapshot has a dataset that is deleted."""
+    cluster, client = target
+    begin_backup, backup_ids = BackupStore.begin_backup, [f"00000001-{'f' * 16}"]
+    create_backup_id = BackupStore.create_backup_id
+    client.import_matrix("erased", *create_problem())
+
+    def delete_and_begin(*arguments):
+        monkeypatch.setattr(BackupStore, "begin_backup", begin_backup)
+        with Client(cluster.urls) as other:
+            other.delete_dataset("erased")
+            other.create_backup(tmp_path)
+        return begin_backup(*arguments)
+
+    monkeypatch.setattr(BackupStore, "begin_backup", delete_and_begin)
+    monkeypatch.setattr(
+        BackupStore,
+        "create_backup_id",
+        lambda store: backup_ids.pop() if backup_ids else create_backup_id(store),
+    )
+    client.create_backup(tmp_path)
+    Client.prune_backups(tmp_path, 1)
+    assert Client.verify_backup(tmp_path).blob_count == 0
+
+
+def test_copy_of_the_cluster_cannot_use_its_location(tmp_path):
+    original, copy, uri = (tmp_path / name for name in ("original", "copy", "backups"))
+    for worker_count in 1, None:
+        with LocalCluster.start(original, worker_count) as cluster, Client(cluster.urls) as client:
+            client.create_backup(uri)
+    shutil.copytree(original, copy)
+    with (
+        LocalCluster.start(copy, None) as cluster,
+        Client(cluster.urls) as client,
+        pytest.raises(ConflictError, match="this one is a copy"),
+    ):
+        client.create_backup(uri)
+
+
+def test_backup_that_fills_its_volume_frees_it(target, tmp_path, monkeypatch):
+    client, write_file = target[1], store_module._write_temporary_file
+    client.import_matrix("small", *create_problem())
+    client.create_backup(tmp_path)
+    paths = set(tmp_path.rglob("*"))
+
+    def write_small_file(path, content):
+        write_file(path, content[:50_000])
+        if len(content) > 50_000:
+            raise InvalidInputError("full") from OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr(store_module, "_write_temporary_file", write_small_file)
+    client.import_matrix("large", *create_problem(20_000))
+    with pytest.raises(InvalidInputError, match="full"):
+        client.create_backup(tmp_path)
+    assert set(tmp_path.rglob("*")) == paths
 
 
 def test_backup_of_lost_rows_is_refused(tmp_path):

@@ -3,6 +3,9 @@
 Concurrent backups and prunings need no lock or clock, because a blob's file that no manifest
 references is never referenced again: a new file has its backup's id in its name, and a manifest
 reuses files only from manifests that still exist after it was written.
+
+A listing may be empty or short. So a file is deleted only if the id in its name precedes those of
+keep_last backups that were read, or belongs to a backup that has been cancelled.
 """
 
 import contextlib
@@ -10,10 +13,10 @@ import logging
 import os
 import re
 import secrets
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -34,7 +37,7 @@ from dualgap.storage.records import decode_record
 
 logger = logging.getLogger(__name__)
 Item = TypeVar("Item")
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 CONCURRENT_TRANSFER_COUNT = 16
 MAX_LISTING_COUNT = 10
 _BACKUP_ID = r"(?P<id>[0-9]{8}-[0-9a-f]{16})"
@@ -44,6 +47,7 @@ _NAME_PATTERNS = {
 }
 # A blob's digest, and the id of the backup that wrote its file.
 BlobKey = tuple[Digest, str]
+Listing = list[tuple[re.Match[str], Location]]
 
 
 class _CorruptFileError(InvalidInputError):
@@ -51,12 +55,17 @@ class _CorruptFileError(InvalidInputError):
 
 
 class Manifest(msgspec.Struct, frozen=True):
-    """root is an encoded Root. blobs has the id of the backup that wrote each blob's file."""
+    """root is an encoded Root. blobs has the id of the backup that wrote each blob's file.
+
+    Format version 1 has no store_id and no sequence.
+    """
 
     cluster_id: str
     created_at: float
     root: bytes
     blobs: dict[Digest, str]
+    store_id: str = ""
+    sequence: int = 0
 
 
 class _ManifestFile(msgspec.Struct, frozen=True):
@@ -75,20 +84,31 @@ class Backup(msgspec.Struct, frozen=True):
     copied_byte_count: int
 
 
+class ReusableFile(NamedTuple):
+    """The manifest of source_id references it."""
+
+    key: BlobKey
+    size: int
+    source_id: str
+
+
 class BackupStore:
     def __init__(self, uri: AnyLocation) -> None:
         (location,) = list_locations([uri])
         self.location = parse_location(location)
+        # By each id that this store has created, the ids that preceded that backup's snapshot.
+        self._preceding_ids: dict[str, set[str]] = {}
 
     def list_backup_ids(self, suffix: str = "complete") -> list[str]:
         """Return those of the complete backups, or with suffix="json" of all, oldest first."""
-        files = self._list_files("manifests")
-        return sorted(name["id"] for name, _ in files if name[0] == f"{name['id']}.{suffix}")
+        return _select_ids(self._list_files("manifests"), suffix)
 
     def create_backup_id(self) -> str:
-        """Return an id that sorts after those of all backups that have begun to copy."""
-        numbers = (int(name["id"][:8]) for name, _ in self._list_files("manifests"))
-        return f"{max(numbers, default=0) + 1:08d}-{secrets.token_hex(8)}"
+        """Return an id that sorts after all listed ones. Call it before taking the snapshot."""
+        listed_ids = {name["id"] for name, _ in self._list_files("manifests")}
+        backup_id = f"{int(max(listed_ids, default='0')[:8]) + 1:08d}-{secrets.token_hex(8)}"
+        self._preceding_ids[backup_id] = listed_ids
+        return backup_id
 
     def list_blob_sizes(self) -> dict[BlobKey, int]:
         """Omit a file that is unfinished or truncated."""
@@ -104,10 +124,10 @@ class BackupStore:
         content = _read_file(path)
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
             file = msgspec.json.decode(content, type=_ManifestFile)
-            if file.format_version != FORMAT_VERSION:
+            if not 1 <= file.format_version <= FORMAT_VERSION:
                 raise FormatVersionError(
                     f"{path} has format_version={file.format_version}, "
-                    f"this release reads format_version={FORMAT_VERSION}"
+                    f"this release reads format_version=1 to {FORMAT_VERSION}"
                 )
             if compute_digest(memoryview(file.manifest)) == file.digest:
                 return msgspec.json.decode(file.manifest, type=Manifest)
@@ -122,49 +142,115 @@ class BackupStore:
     def write_blob(self, key: BlobKey, content: Buffer) -> None:
         _write_file(self._get_blob_path(key, len(content)), content)
 
-    def begin_backup(self, backup_id: str, snapshot: Snapshot, is_full: bool) -> Manifest | None:
-        """Write the manifest. Return None if a pruning may delete the files that it reuses."""
-        self._require_same_cluster(snapshot)
+    def list_reusable_files(
+        self, backup_id: str, snapshot: Snapshot, is_full: bool
+    ) -> list[ReusableFile]:
+        """Return at most one unverified file per blob. Refuse the location of another cluster."""
+        listing = self._list_files("manifests")
+        complete_ids = _select_ids(listing, "complete")
+        self._require_same_cluster(snapshot, complete_ids)
         sizes = {} if is_full else self.list_blob_sizes()
-        blobs = dict.fromkeys(snapshot.blobs, backup_id)
-        remaining, source_ids = set(blobs), set[str]()
-        complete_ids = self.list_backup_ids()
-        for source_id in reversed(self.list_backup_ids("json")):
+        remaining, files = set(snapshot.blobs), []
+        for source_id in reversed(
+            [item for item in _select_ids(listing, "json") if item < backup_id]
+        ):
             is_complete = source_id in complete_ids
             with contextlib.suppress(NotFoundError, _CorruptFileError):
-                for digest, writer_id in self.read_manifest(source_id).blobs.items():
+                for key in self.read_manifest(source_id).blobs.items():
                     # An incomplete backup may not have confirmed the files that it reuses.
-                    is_usable = is_complete or writer_id == source_id
-                    if is_usable and digest in remaining and (digest, writer_id) in sizes:
-                        remaining.remove(digest)
-                        blobs[digest] = writer_id
-                        source_ids.add(source_id)
-            if is_complete:  # Older ones may have the files that --full replaced.
+                    is_usable = is_complete or key[1] == source_id
+                    if is_usable and key[0] in remaining and key in sizes:
+                        remaining.remove(key[0])
+                        files.append(ReusableFile(key, sizes[key], source_id))
+            if is_complete:  # Older ones may have the files that it has replaced.
                 break
-        manifest = Manifest(snapshot.cluster_id, snapshot.created_at, snapshot.root, blobs)
+        return files
+
+    def is_file_intact(self, file: ReusableFile) -> bool:
+        """Return False if it is missing, corrupt or unreadable, as in an archive storage class."""
+        try:
+            self.read_blob(file.key, file.size)
+        except InvalidInputError as error:
+            logger.warning("backup_file_not_reused error=%r", str(error))
+            return False
+        return True
+
+    def begin_backup(
+        self, backup_id: str, snapshot: Snapshot, reused_files: Collection[ReusableFile]
+    ) -> Manifest | None:
+        """Write the manifest. Return None if the backup needs a new id and a new snapshot.
+
+        That is the case if a pruning may delete reused_files, or if backup_id is out of order.
+        """
+        blobs = dict.fromkeys(snapshot.blobs, backup_id) | dict(file.key for file in reused_files)
+        manifest = Manifest(
+            snapshot.cluster_id,
+            snapshot.created_at,
+            snapshot.root,
+            blobs,
+            snapshot.store_id,
+            snapshot.sequence,
+        )
         content = msgspec.json.encode(manifest)
         file = _ManifestFile(FORMAT_VERSION, compute_digest(content), msgspec.Raw(content))
         self._create_directories()
+        if isinstance(marker := self._get_manifest_path(backup_id, "complete"), Path):
+            _write_temporary_file(marker, b"")  # Its deletion cancels the backup.
         _write_file(self._get_manifest_path(backup_id), msgspec.json.encode(file))
-        if source_ids.issubset(self.list_backup_ids("json")):
+        listed_ids = set(self.list_backup_ids("json"))
+        concurrent_ids = listed_ids - self._preceding_ids.pop(backup_id, set()) - {backup_id}
+        if listed_ids >= {backup_id, *(file.source_id for file in reused_files)} and all(
+            self._has_consistent_order(backup_id, manifest, item) for item in sorted(concurrent_ids)
+        ):
             return manifest
-        _delete_file(self._get_manifest_path(backup_id))
+        for suffix in "json", "complete.tmp":
+            _delete_file(self._get_manifest_path(backup_id, suffix))
         return None
 
-    def complete_backup(self, backup_id: str) -> Backup | None:
-        """Return None if a later backup was completed first, and a pruning has deleted this one."""
-        with contextlib.suppress(NotFoundError):
+    def complete_backup(self, backup_id: str, snapshot: Snapshot) -> Backup | None:
+        """Return None if this backup has been cancelled, or pruned in favor of later ones."""
+        listing = self._list_files("manifests")
+        if backup_id not in _select_ids(listing, "json"):
+            return None
+        self._require_same_cluster(snapshot, _select_ids(listing, "complete"))
+        try:
             backup = self._describe_backup(backup_id, self.list_blob_sizes())
-            if isinstance(directory := self.location / "blobs", Path):
-                with translate_errors(directory, "write"):
-                    sync_directory(directory)
-            _write_file(self._get_manifest_path(backup_id, "complete"), b"")
-            if backup_id in self.list_backup_ids("json"):
-                return backup
-        if backup_id in self.list_backup_ids("json"):
-            raise InvalidInputError(f"files of {self.location} were deleted during the backup")
-        _delete_file(self._get_manifest_path(backup_id, "complete"))
-        return None
+        except NotFoundError as error:
+            if backup_id not in self.list_backup_ids("json"):
+                return None
+            message = f"files of {self.location} were deleted during the backup"
+            raise InvalidInputError(message) from error
+        if isinstance(marker := self._get_manifest_path(backup_id, "complete"), Path):
+            with translate_errors(directory := marker.parents[1] / "blobs", "write"):
+                sync_directory(directory)
+            _rename_temporary_file(marker)
+        else:
+            _write_file(marker, b"")
+        names = {name[0] for name, _ in self._list_files("manifests")}
+        return backup if names >= {marker.name, f"{backup_id}.json"} else None
+
+    def cancel_incomplete_backups(self) -> None:
+        """Free the space of all backups in a directory that have failed or are still running.
+
+        Of the deletion and the renaming of a temporary marker, only one succeeds.
+        """
+        listing = self._list_files("manifests")
+        if not (listing and isinstance(self.location, Path)):
+            return
+        complete_ids = _select_ids(listing, "complete")
+        newest_id = max(complete_ids, default="")
+        backup_ids = {name["id"] for name, _ in listing}
+        # A cancelled backup writes files until it notices that.
+        backup_ids |= {
+            name["id"] for name, _ in self._list_files("blobs") if name["id"] > newest_id
+        }
+        cancelled_ids = set()
+        for backup_id in sorted(backup_ids):
+            _delete_file(self._get_manifest_path(backup_id, "complete.tmp"))
+            with translate_errors(marker := self._get_manifest_path(backup_id, "complete")):
+                if not marker.exists():
+                    cancelled_ids.add(backup_id)
+        self._delete_backups(cancelled_ids.__contains__, self._read_manifests(complete_ids))
 
     def open_backup(self, backup_id: str | None) -> tuple[Backup, Manifest, dict[BlobKey, int]]:
         """Select the newest complete backup by default, and require that it has all its files."""
@@ -191,61 +277,171 @@ class BackupStore:
             try:
                 backups.append(self._describe_backup(backup_id, sizes))
             except (NotFoundError, _CorruptFileError) as error:
-                logger.warning("backup_damaged backup=%s error=%r", backup_id, str(error))
+                _log_damaged_backup(backup_id, error)
         return backups
 
     def prune_backups(self, keep_last: int) -> list[str]:
-        """Return the deleted complete backups. Those that may still be running are retained."""
+        """Delete all backups before the last keep_last intact ones. Return the complete ones."""
         validate_keep_last(keep_last)
-        newest_id = self.open_backup(None)[0].backup_id  # A damaged one must not replace others.
-        backup_ids = set(self.list_backup_ids()).intersection(self.list_backup_ids("json"))
-        complete_ids = sorted(item for item in backup_ids if item <= newest_id)
+        for _ in range(MAX_LISTING_COUNT):
+            if not (complete_ids := self.list_backup_ids()):
+                raise NotFoundError(f"{self.location} has no complete backup")
+            try:
+                retained = self._read_retained_manifests(complete_ids, keep_last)
+                break
+            except NotFoundError:
+                if self.list_backup_ids()[-1:] == complete_ids[-1:]:
+                    raise  # Otherwise another pruning may have deleted it.
+        else:
+            raise UnavailableError(f"{self.location} changed during {MAX_LISTING_COUNT} listings")
+        if len(retained) < keep_last:
+            return []
+        oldest_id = min(retained)
+        self._delete_backups(lambda backup_id: backup_id < oldest_id, retained)
+        return [backup_id for backup_id in complete_ids if backup_id < oldest_id]
+
+    def _read_retained_manifests(
+        self, complete_ids: list[str], keep_last: int
+    ) -> dict[str, Manifest | None]:
+        """Return those of the last keep_last intact backups. Raise if the newest is not intact.
+
+        A file that every deleted backup has is not read: without it none of them can be restored.
+        """
+        sizes, retained = self.list_blob_sizes(), dict[str, Manifest | None]()
+        unverified_keys = set(sizes) - self._list_common_keys(complete_ids[:-keep_last], sizes)
+
+        def verify_file(key: BlobKey) -> None:
+            try:
+                self.read_blob(key, sizes[key])
+            except InvalidInputError as error:
+                # An older backup may be archived on purpose.
+                if not retained or isinstance(error, NotFoundError | _CorruptFileError):
+                    raise
+            unverified_keys.remove(key)
+
+        for backup_id in reversed(complete_ids):
+            try:
+                manifest = self.read_manifest(backup_id)
+                self._require_all_files(backup_id, manifest, sizes)
+                _call_in_threads(verify_file, sorted(manifest.blobs.items() & unverified_keys))
+                retained[backup_id] = manifest
+            except (NotFoundError, _CorruptFileError) as error:
+                if not retained:
+                    raise
+                _log_damaged_backup(backup_id, error)
+            if len(retained) == keep_last:
+                break
+        return retained
+
+    def _list_common_keys(self, backup_ids: list[str], keys: Iterable[BlobKey]) -> set[BlobKey]:
+        """Return those of keys that all of backup_ids are known to reference."""
+        common_keys = set(keys)
+        try:
+            for backup_id in backup_ids:
+                common_keys.intersection_update(self.read_manifest(backup_id).blobs.items())
+        except InvalidInputError:
+            return set()
+        return common_keys
+
+    def _delete_backups(
+        self, is_deleted: Callable[[str], bool], retained: dict[str, Manifest | None]
+    ) -> None:
+        """Delete the files whose ids satisfy is_deleted, except blobs that others may reference."""
         # In this order, an interruption leaves no marker without its manifest.
         for name, path in sorted(self._list_files("manifests"), key=lambda file: file[0][0]):
-            if name["id"] < newest_id and name["id"] not in complete_ids[-keep_last:]:
+            if is_deleted(name["id"]):
                 _delete_file(path)
         files = self._list_files("blobs")  # A file's manifest was written before it.
-        referenced = self._list_referenced_blobs()
-        paths = [path for name, path in files if (name["digest"], name["id"]) not in referenced]
+        manifests = self._list_manifests(max(retained, default="")) | retained
+        referenced = {key for item in manifests.values() if item for key in item.blobs.items()}
+        # A corrupt manifest may reference every file whose id is not above its own.
+        corrupt_id = max((key for key, item in manifests.items() if item is None), default="")
+        paths = [
+            path
+            for name, path in files
+            if is_deleted(name["id"])
+            and name["id"] > corrupt_id
+            and (name["digest"], name["id"]) not in referenced
+        ]
         _call_in_threads(_delete_file, paths)
-        return complete_ids[:-keep_last]
 
-    def _list_referenced_blobs(self) -> set[BlobKey]:
-        """One listing can miss both a new manifest and the deleted one whose files it reuses."""
+    def _list_manifests(self, newest_id: str) -> dict[str, Manifest | None]:
+        """Read all. The backup newest_id is complete, so it or a later one must be listed.
+
+        One listing can miss both a new manifest and the deleted one whose files it reuses.
+        """
         for _ in range(MAX_LISTING_COUNT):
             backup_ids = self.list_backup_ids("json")
-            with contextlib.suppress(NotFoundError):
-                manifests = map(self.read_manifest, backup_ids)
-                referenced = {key for manifest in manifests for key in manifest.blobs.items()}
-                if backup_ids == self.list_backup_ids("json"):
-                    return referenced
-        raise UnavailableError(f"{self.location} changed during {MAX_LISTING_COUNT} listings")
+            manifests = self._read_manifests(backup_ids)
+            is_plausible = max(manifests, default="") >= newest_id
+            if is_plausible and list(manifests) == backup_ids == self.list_backup_ids("json"):
+                return manifests
+        raise UnavailableError(
+            f"{self.location} changed or omitted a backup in each of {MAX_LISTING_COUNT} listings"
+        )
 
-    def _require_same_cluster(self, snapshot: Snapshot) -> None:
-        """Otherwise the scheduled backup of a new, empty cluster would prune its predecessor's."""
-        for backup_id in reversed(self.list_backup_ids()):
+    def _read_manifests(self, backup_ids: Iterable[str]) -> dict[str, Manifest | None]:
+        """Omit a missing manifest, and return None for a corrupt one."""
+        manifests: dict[str, Manifest | None] = {}
+        for backup_id in backup_ids:
             try:
-                cluster_id = self.read_manifest(backup_id).cluster_id
-            except (NotFoundError, _CorruptFileError):
+                with contextlib.suppress(NotFoundError):
+                    manifests[backup_id] = self.read_manifest(backup_id)
+            except _CorruptFileError:
+                manifests[backup_id] = None
+        return manifests
+
+    def _has_consistent_order(self, backup_id: str, manifest: Manifest, other_id: str) -> bool:
+        """Return whether the ids of two concurrent backups have the order of their states.
+
+        The second one to write its manifest lists the first, so one of them calls this.
+        """
+        other = self._read_manifests([other_id]).get(other_id)
+        if not other or (other.cluster_id, other.store_id) != (
+            manifest.cluster_id,
+            manifest.store_id,
+        ):
+            return False
+        earlier, later = (other, manifest) if other_id < backup_id else (manifest, other)
+        return earlier.sequence <= later.sequence
+
+    def _require_same_cluster(self, snapshot: Snapshot, complete_ids: list[str]) -> None:
+        """Otherwise the scheduled backup of a new cluster or a copy would prune the original's."""
+        for backup_id in reversed(complete_ids):
+            if not (manifest := self._read_manifests([backup_id]).get(backup_id)):
                 continue
-            if cluster_id in (snapshot.cluster_id, snapshot.restored_cluster_id):
-                return
-            raise ConflictError(
-                f"{self.location} has the backups of another cluster (cluster_id={cluster_id}); "
-                "restore them into this cluster first, or use another URI"
-            )
+            if manifest.cluster_id not in (snapshot.cluster_id, snapshot.restored_cluster_id):
+                raise ConflictError(
+                    f"{self.location} has the backups of another cluster "
+                    f"(cluster_id={manifest.cluster_id}); restore them into this cluster first, "
+                    "or use another URI"
+                )
+            is_same_store = manifest.store_id in ("", snapshot.store_id)
+            if manifest.cluster_id == snapshot.cluster_id and not is_same_store:
+                raise ConflictError(
+                    f"{self.location} has the backups of another cluster: this one is a copy of "
+                    f"it, or its metadata store has moved (store_id={snapshot.store_id}, the "
+                    f"backups have store_id={manifest.store_id}); use another URI"
+                )
+            return
 
     def _describe_backup(self, backup_id: str, sizes: dict[BlobKey, int]) -> Backup:
         manifest = self.read_manifest(backup_id)
+        self._require_all_files(backup_id, manifest, sizes)
+        keys = manifest.blobs.items()
+        byte_count = sum(sizes[key] for key in keys)
+        copied_byte_count = sum(sizes[key] for key in keys if key[1] == backup_id)
+        return Backup(backup_id, manifest.created_at, len(keys), byte_count, copied_byte_count)
+
+    def _require_all_files(
+        self, backup_id: str, manifest: Manifest, sizes: dict[BlobKey, int]
+    ) -> None:
         keys = manifest.blobs.items()
         if missing := [key for key in keys if key not in sizes]:
             raise NotFoundError(
                 f"backup {backup_id} is incomplete: {len(missing)} of its {len(keys)} blobs are "
                 f"missing or truncated, such as {self.location}/blobs/{'.'.join(missing[0])}.*"
             )
-        byte_count = sum(sizes[key] for key in keys)
-        copied_byte_count = sum(sizes[key] for key in keys if key[1] == backup_id)
-        return Backup(backup_id, manifest.created_at, len(keys), byte_count, copied_byte_count)
 
     def _get_manifest_path(self, backup_id: str, suffix: str = "json") -> Location:
         return self.location / "manifests" / f"{backup_id}.{suffix}"
@@ -253,7 +449,7 @@ class BackupStore:
     def _get_blob_path(self, key: BlobKey, size: int) -> Location:
         return self.location / "blobs" / f"{key[0]}.{key[1]}.{size}"
 
-    def _list_files(self, directory_name: str) -> list[tuple[re.Match[str], Location]]:
+    def _list_files(self, directory_name: str) -> Listing:
         directory, pattern = self.location / directory_name, _NAME_PATTERNS[directory_name]
         with translate_errors(directory):
             paths: list[Location] = list(directory.iterdir()) if directory.exists() else []
@@ -272,6 +468,14 @@ def validate_keep_last(keep_last: int | None) -> None:
         raise InvalidInputError(f"keep_last={keep_last} must be at least 1")
 
 
+def _select_ids(listing: Listing, suffix: str) -> list[str]:
+    return sorted(name["id"] for name, _ in listing if name[0] == f"{name['id']}.{suffix}")
+
+
+def _log_damaged_backup(backup_id: str, error: Exception) -> None:
+    logger.warning("backup_damaged backup=%s error=%r", backup_id, str(error))
+
+
 def _call_in_threads(function: Callable[[Item], object], items: Iterable[Item]) -> None:
     with ThreadPoolExecutor(CONCURRENT_TRANSFER_COUNT) as executor:
         list(executor.map(function, items))
@@ -284,16 +488,24 @@ def _read_file(path: Location) -> Buffer:
 
 
 def _write_file(path: Location, content: Buffer) -> None:
+    if isinstance(path, Path):
+        _write_temporary_file(path, content)
+        return _rename_temporary_file(path)
     with translate_errors(path, "write"):
-        if not isinstance(path, Path):
-            return path.write_bytes(content)
-        temporary_path = path.with_name(f"{path.name}.tmp")
-        with temporary_path.open("wb") as stream:
-            stream.write(content)
-            stream.flush()
-            os.fsync(stream.fileno())
-        with contextlib.suppress(FileNotFoundError):  # A pruning has deleted the backup.
-            temporary_path.replace(path)
+        path.write_bytes(content)
+
+
+def _write_temporary_file(path: Path, content: Buffer) -> None:
+    with translate_errors(path, "write"), Path(f"{path}.tmp").open("wb") as stream:
+        stream.write(content)
+        stream.flush()
+        os.fsync(stream.fileno())
+
+
+def _rename_temporary_file(path: Path) -> None:
+    with translate_errors(path, "write"):
+        with contextlib.suppress(FileNotFoundError):  # The backup has been pruned or cancelled.
+            Path(f"{path}.tmp").replace(path)
         _sync_manifest_directory(path)
 
 

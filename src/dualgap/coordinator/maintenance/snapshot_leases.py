@@ -18,6 +18,7 @@ class SnapshotLeases:
         """The caller may use the reply to any copy of its request, so the lease retains all."""
         writer, created_at = self._term.writer, self._term.context.get_wall_time()
         root, last_restore = remove_cluster_state(writer.root), writer.root.last_restore
+        sequence = writer.root.sequence
         blobs, is_complete = await writer.references.find_referenced_blobs(root)
         if not is_complete:
             raise UnavailableError(
@@ -27,8 +28,15 @@ class SnapshotLeases:
         self._leases.setdefault(lease_id, (set(), 0.0))[0].update(blobs)
         self.renew_lease(lease_id)
         restored_cluster_id = last_restore.cluster_id if last_restore else ""
+        store_id = self._term.context.network.cluster_tag.partition("-")[0]
         return Snapshot(
-            writer.register.cluster_id, restored_cluster_id, created_at, encode_record(root), blobs
+            writer.register.cluster_id,
+            restored_cluster_id,
+            created_at,
+            encode_record(root),
+            blobs,
+            store_id,
+            sequence,
         )
 
     def renew_lease(self, lease_id: str) -> None:
