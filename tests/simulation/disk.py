@@ -10,10 +10,14 @@ DEFAULT_FREE_BYTE_COUNT = 1 << 40
 
 @dataclass(eq=False)
 class File:
-    """durable_content is None until the first sync."""
+    """durable_content is None until the first sync.
+
+    unwritten_content is a content whose write-back has failed. No sync repeats that write-back.
+    """
 
     content: bytes = b""
     durable_content: bytes | None = None
+    unwritten_content: bytes | None = None
 
 
 class MemoryDisk:
@@ -54,7 +58,13 @@ class MemoryDisk:
         if self.before_sync is not None:
             self.before_sync()
         file = self._get_file(name)
-        file.durable_content = file.content
+        if file.content != file.unwritten_content:
+            file.durable_content = file.content
+
+    def evict_file(self, name):
+        file = self._get_file(name)
+        if file.content == file.unwritten_content:
+            file.content = (file.durable_content or b"").ljust(len(file.content), b"\0")
 
     def truncate_file(self, name, size):
         file = self._get_file(name)

@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from dualgap.consensus.witness_record_file import SLOT_NAMES, WitnessRecordFile, WitnessState
 from dualgap.storage import pack_store
 from dualgap.storage.blob_messages import FindBlobs, ProtectedWriteSequences
 from dualgap.storage.blob_service import PURGE_INTERVAL
@@ -12,7 +13,6 @@ from dualgap.storage.durability import DurabilityCheck
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.pack_format import encode_header
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.disk import File
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 from tests.storage.support import (
@@ -254,12 +254,23 @@ async def test_marker_of_a_deleted_pack_does_not_apply_to_a_new_pack():
     assert open_store(disk).is_blob_durable(blob.digest) and len(disk.files) == 1
 
 
-@mark_known_issue("restart-forgets-a-rejected-copy")
+@pytest.mark.parametrize("is_written", [False, True])
 @use_virtual_time
-async def test_second_start_does_not_hide_a_failed_sync_of_a_disk_that_creates_no_file():
+async def test_second_start_does_not_hide_a_failed_sync_of_a_disk_that_creates_no_file(is_written):
     disk, blob = MemoryDisk(), create_blob(0, LARGE_WRITE_SIZE)
-    await open_store(disk).write_blobs([blob])
+    content = encode_header(blob.digest, blob.write_sequence, len(blob.content)) + blob.content
+    disk.files[FIRST_PACK] = File(content, unwritten_content=None if is_written else content)
     with inject_errors(disk, "sync_file"), inject_errors(disk, "write_file", suffix=""):
-        open_store(disk)
-    if open_store(disk).is_blob_durable(blob.digest):
-        raise KnownIssueError("the copy counts although its first sync has failed")
+        assert open_store(disk).list_unsynced_blobs() == [blob.digest]
+    assert open_store(disk).is_blob_durable(blob.digest) == is_written
+    assert open_store(disk.copy_durable_state()).is_blob_durable(blob.digest) == is_written
+
+
+def test_start_loads_no_witness_record_whose_sync_has_failed():
+    disk, states = MemoryDisk(), [WitnessState(promised_ballot=(n, "leader")) for n in (1, 2)]
+    file = WitnessRecordFile(disk)
+    file.save_state(states[0])
+    with inject_errors(disk, "sync_file", suffix=""), pytest.raises(OSError, match="injected"):
+        file.save_state(states[1])
+    disk.files[SLOT_NAMES[1]].unwritten_content = disk.files[SLOT_NAMES[1]].content
+    assert WitnessRecordFile(disk).load_state() == states[0]

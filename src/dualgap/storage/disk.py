@@ -33,6 +33,13 @@ class Disk(Protocol):
         """Make the content and the directory entry of the file survive a power loss."""
         ...
 
+    def evict_file(self, name: str) -> None:
+        """Make the next reads of a synced file return what the device has stored.
+
+        Linux reports a failed write-back only once, and keeps its pages in the cache as clean ones.
+        """
+        ...
+
     def truncate_file(self, name: str, size: int) -> None:
         """Remove the bytes from offset size on. They may reappear after a power loss."""
         ...
@@ -89,6 +96,10 @@ class FileDisk:
                 if os.access(parent, os.R_OK | os.W_OK):
                     sync_directory(parent)
             self._is_directory_durable = True
+
+    def evict_file(self, name: str) -> None:
+        with open(self._get_path(name), "rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def truncate_file(self, name: str, size: int) -> None:
         os.truncate(self._get_path(name), size)

@@ -146,6 +146,7 @@ class PackStore:
     def _try_sync_pack(self, name: str) -> bool:
         try:
             self._disk.sync_file(name)
+            self._disk.evict_file(name)  # An earlier process may have left no marker of a failure.
         except OSError as error:  # A read-only disk must still serve its blobs.
             logger.warning("pack_sync_failed file=%s error=%s", name, error)
             return False

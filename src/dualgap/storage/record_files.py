@@ -13,13 +13,15 @@ from dualgap.storage.records import Record, decode_record, encode_record
 def read_record_file(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
     """Return the durable record in a file, or None if it is absent, unreadable or corrupt."""
     try:
-        if (record := _read_record(disk, name, record_type)) is not None:
-            disk.sync_file(name)  # The writer may have crashed before its sync.
+        if _read_record(disk, name, record_type) is None:
+            return None
+        disk.sync_file(name)  # The writer may have crashed before its sync,
+        disk.evict_file(name)  # or after a failed one.
+        return _read_record(disk, name, record_type)
     except OSError as error:
         if error.errno != errno.EIO:  # Other errors, such as EMFILE, say nothing about the file.
             raise
         return None
-    return record
 
 
 def _read_record(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
