@@ -186,6 +186,13 @@ def test_groups_match_scikit_learn(grouped_files, monkeypatch, column, chunk_row
         assert group["observed_positives"] == rows.weight @ rows.label
 
 
+def test_empty_file_needs_no_column_of_a_condition(grouped_files):
+    table, directory, model = grouped_files
+    (directory / "3.csv").touch()
+    fields = evaluate_files([directory], model, group_column="slot", where='country="a,b",de')
+    assert fields["row_count"] == table.country.isin(["a,b", "de"]).sum()
+
+
 def test_an_identifier_column_is_refused_as_group_column(grouped_files, monkeypatch):
     monkeypatch.setattr("dualgap.model.group_metrics.MAX_GROUP_COUNT", 100)
     _, directory, model = grouped_files

@@ -85,9 +85,11 @@ def evaluate_files(
         source.validate_columns = partial(
             validate_column_spellings, model=model, options=source.request.options
         )
-        file_conditions = _create_conditions(source.specification, conditions)
-        row_filter = RowFilter(len(first_labels), file_conditions, sampling)
+        row_filter = None
         for batch in read_batches(source, count_cores()):
+            if row_filter is None:  # An empty file has neither batches nor columns.
+                file_conditions = _create_conditions(source.specification, conditions)
+                row_filter = RowFilter(len(first_labels), file_conditions, sampling)
             if row_filter != ALL_ROWS:
                 matches = find_filter_matches(batch.rows, row_filter)
                 value_matches = merge_value_matches([*value_matches, *matches])
