@@ -24,6 +24,7 @@ from dualgap.files.locations import (
     parse_location,
     sort_naturally,
 )
+from dualgap.files.outages import is_outage
 
 PathCheck = Callable[[Location], None]
 
@@ -38,15 +39,6 @@ TABLE_LOGS = {
     "_spark_metadata": "Spark Structured Streaming",
     "metadata": "Apache Iceberg",
 }
-# pyarrow reports the kind of an error only as text. curl's codes 60 and 77 are untrusted
-# certificates and unreadable authorities, which a retry does not repair.
-_OUTAGE_PATTERN = re.compile(
-    r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|SERVICE_UNAVAILABLE|INTERNAL_FAILURE"
-    r"|SLOW_DOWN|THROTTLING|REQUEST_TIMEOUT|UNKNOWN \(HTTP status (429|50[0234])\))"
-    r"|google::cloud::Status\((UNAVAILABLE|INTERNAL|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED):"
-    r"|Azure Error: \[\w*\] (408|429|50[0234]|Fail to get a new connection(?!.*\. .*SSL.* cert)"
-    r"|Error while (sending|reading|polling)|Timeout waiting|Connection (was )?closed)"
-)
 
 
 class FileState(NamedTuple):
@@ -247,7 +239,7 @@ def _require_plain_directory(directory: Location) -> None:
 
 
 def _is_outage(path: Location, error: OSError) -> bool:
-    return not isinstance(path, Path) and bool(_OUTAGE_PATTERN.search(str(error)))
+    return not isinstance(path, Path) and is_outage(error)
 
 
 @contextlib.contextmanager

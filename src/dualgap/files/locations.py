@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import quote, unquote, urlsplit
 
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.files.outages import is_outage
 from dualgap.files.remote_file import TRANSCODING_MESSAGE, RemoteFile
 from dualgap.runtime.caching import cache_property
 from dualgap.runtime.fork_locks import delay_forks
@@ -172,11 +173,8 @@ class RemotePath:
                 with contextlib.suppress(OSError):
                     file_system.delete_file(temporary_path)
         except OSError as error:
-            raise InvalidInputError(f"{self}: cannot write: {error}") from error
-
-    def get_region(self) -> str:
-        """Return the one that pyarrow has determined for a bucket of S3."""
-        return str(self._locate()[0].region)
+            error_type = UnavailableError if is_outage(error) else InvalidInputError
+            raise error_type(f"{self}: cannot write: {error}") from error
 
     def _is_transcoded(self, native_file: Any) -> bool:
         is_gcs = self._locate()[0].type_name == "gcs"
