@@ -88,6 +88,7 @@ def bucket(tmp_path_factory):
     """The prefix s3://logs/ads holds a copy of the local directory ads.
 
     requests has the method and the path of each request. Listings omit the key unlisted_key.
+    A GET of a key that ends with one of unavailable_suffixes gets the status 503.
     """
     directory = tmp_path_factory.mktemp("bucket")
     (directory / "ads").mkdir()
@@ -96,9 +97,14 @@ def bucket(tmp_path_factory):
     server.start()
     bucket = Bucket("{}:{}".format(*server.get_host_and_port()), directory)
     bucket.requests, bucket.unlisted_key, serve_request = [], "", server._server.app
+    bucket.unavailable_suffixes = ()
 
     def record_request(request, start_response):
-        bucket.requests.append((request["REQUEST_METHOD"], request["PATH_INFO"]))
+        method, path = request["REQUEST_METHOD"], request["PATH_INFO"]
+        bucket.requests.append((method, path))
+        if method == "GET" and path.endswith(bucket.unavailable_suffixes):
+            start_response("503 Service Unavailable", [("Content-Type", "application/xml")])
+            return [b"<Error><Code>SlowDown</Code></Error>"]
         if not (bucket.unlisted_key and "list-type" in request["QUERY_STRING"]):
             return serve_request(request, start_response)
         body = b"".join(serve_request(request, start_response))

@@ -7,6 +7,7 @@ import uuid
 import zlib
 from collections import Counter
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
@@ -95,9 +96,9 @@ def commit_actions(path, *actions):
     file.write_text("".join(f"{json.dumps(action)}\n" for action in actions))
 
 
-def add_deletion_vector(path, positions, storage_type="u"):
-    """Set the deleted positions of the data file that was added last."""
-    add, file_id = list_actions(path, "add")[-1], uuid.uuid4()
+def add_deletion_vector(path, positions, storage_type="u", index=-1):
+    """Set the deleted positions of the data file of the add action at index."""
+    add, file_id = list_actions(path, "add")[index], uuid.uuid4()
     vector = {
         "storageType": storage_type,
         "pathOrInlineDv": encode_z85(encode_vector(positions)),
@@ -123,8 +124,30 @@ def create_iceberg_table(directory, schema, **properties):
     return catalog.create_table("logs.clicks", schema, properties=properties)
 
 
-def add_delete_file(table, positions, file_format="PARQUET", content="POSITION_DELETES"):
-    """positions has those of some data files, by path. The table must not be partitioned."""
+def list_data_paths(table):
+    return [task.file.file_path for task in table.scan().plan_files()]
+
+
+def get_metadata_path(table):
+    return Path(table.metadata_location.removeprefix("file://"))
+
+
+def edit_metadata(table, edit):
+    """Call edit with the content of the current metadata file, and store the result."""
+    metadata = json.loads(get_metadata_path(table).read_text())
+    edit(metadata)
+    get_metadata_path(table).write_text(json.dumps(metadata))
+
+
+def add_delete_file(
+    table,
+    positions,
+    file_format="PARQUET",
+    content="POSITION_DELETES",
+    partition=(),
+    states_reference=False,
+):
+    """positions has those of some data files, by path, or with states_reference of one."""
     path = f"{table.location()}/data/deletes-{uuid.uuid4()}"
     with table.io.new_output(path).create() as stream:
         if file_format == "PUFFIN":
@@ -132,19 +155,30 @@ def add_delete_file(table, positions, file_format="PARQUET", content="POSITION_D
         else:
             pairs = [{"file_path": key, "pos": pos} for key in positions for pos in positions[key]]
             pq.write_table(pa.Table.from_pylist(pairs), stream)
+    fields = {"record_count": sum(map(len, positions.values()))}
+    if states_reference:
+        (fields["referenced_data_file"],) = positions
+        fields["content_offset"] = 4 if file_format == "PUFFIN" else None
+    with mock.patch.object(
+        manifest.ManifestWriterV2, "content", lambda _: manifest.ManifestContent.DELETES
+    ):
+        add_file_entry(table, path, partition, file_format, content, **fields)
+
+
+def add_file_entry(table, path, partition=(), file_format="PARQUET", content="DATA", **fields):
+    """Commit an existing file, in a manifest that has the fields of format version 3."""
     file = manifest.DataFile.from_args(
+        3,
         content=manifest.DataFileContent[content],
         file_path=path,
         file_format=manifest.FileFormat[file_format],
-        partition=manifest.Record(),
-        record_count=sum(map(len, positions.values())),
+        partition=manifest.Record(*partition),
         file_size_in_bytes=len(table.io.new_input(path)),
+        **{"record_count": 1} | fields,
     )
-    file.spec_id = 0
+    file.spec_id = table.spec().spec_id
     with (
-        mock.patch.object(
-            manifest.ManifestWriterV2, "content", lambda _: manifest.ManifestContent.DELETES
-        ),
+        mock.patch.dict(manifest.DATA_FILE_TYPE, {2: manifest.DATA_FILE_TYPE[3]}),
         table.transaction() as transaction,
         transaction.update_snapshot().fast_append() as append,
     ):

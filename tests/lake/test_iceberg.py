@@ -21,6 +21,8 @@ from tests.lake.support import (
     add_delete_file,
     create_iceberg_table,
     create_rows,
+    get_metadata_path,
+    list_data_paths,
     require_rows,
 )
 
@@ -52,14 +54,6 @@ def require_refusal(shared_client, unique_name, table, tmp_path):
             shared_client.import_table(unique_name, source, **options)
 
     return require_refusal
-
-
-def list_data_paths(table):
-    return [task.file.file_path for task in table.scan().plan_files()]
-
-
-def get_metadata_path(table):
-    return Path(table.metadata_location.removeprefix("file://"))
 
 
 def test_appends_deletes_and_rewrites_are_mirrored(mirror_table, table):

@@ -38,13 +38,29 @@ def select_data_files(names):
     return {name for name in names if name.endswith(".parquet")}
 
 
-def test_delta_table_is_mirrored(bucket, import_prefix, unique_name, tmp_path):
+@pytest.fixture
+def upload_table(bucket, unique_name, tmp_path):
     def upload_table():
         files = (file for file in tmp_path.rglob("*") if file.is_file())
         bucket.put_objects(
             {f"{unique_name}/{file.relative_to(tmp_path)}": file.read_bytes() for file in files}
         )
 
+    return upload_table
+
+
+def test_outage_in_a_delta_log_is_no_invalid_input(
+    bucket, import_prefix, upload_table, unique_name, tmp_path, monkeypatch
+):
+    write_deltalake(tmp_path, create_rows(0))
+    upload_table()
+    with monkeypatch.context() as patch:
+        patch.setattr(bucket, "unavailable_suffixes", (".json",))
+        assert "cannot read" in import_prefix(status=4)[0]
+    assert import_prefix(uri=f"s3://logs/ads/{unique_name}/_delta_log")[0] == 60
+
+
+def test_delta_table_is_mirrored(import_prefix, upload_table, tmp_path):
     configuration = {"delta.enableDeletionVectors": "true"}
     write_deltalake(tmp_path, create_rows(0), partition_by="market", configuration=configuration)
     upload_table()

@@ -196,7 +196,8 @@ class Client:
         if hasattr(table, "metadata_location"):
             table = table.metadata_location
         elif hasattr(table, "table_uri"):
-            table, snapshot = table.table_uri, table.version() if snapshot is None else snapshot
+            snapshot = table.version() if snapshot is None else snapshot
+            table = f"{table.table_uri.rstrip('/')}/_delta_log"
         if isinstance(table, str | PathLike):
             return self.import_files(
                 dataset,

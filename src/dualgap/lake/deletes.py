@@ -31,23 +31,11 @@ def _read_positions(file: DeleteFile) -> NDArray[np.int64]:
                 stream, columns=["pos"], filters=[("file_path", "=", file.data_path)]
             )
             return np.asarray(table["pos"].to_numpy(), np.int64)
-        offsets = [file.offset]
-        if file.kind == "puffin":
-            from pyiceberg.table.puffin import PuffinFile
-
-            offsets = [
-                blob.offset
-                for blob in PuffinFile(stream.read()).footer.blobs
-                if blob.properties.get("referenced-data-file") == file.data_path
-            ]
-        vectors = [np.empty(0, np.int64)]
-        for offset in offsets:
-            stream.seek(offset)
-            content = stream.read(int.from_bytes(stream.read(4), "big"))
-            if stream.read(4) != zlib.crc32(content).to_bytes(4, "big"):
-                raise InvalidInputError(f"the deletion vector in {path} has a wrong checksum")
-            vectors.append(_decode_vector(content))
-        return np.concatenate(vectors)
+        stream.seek(file.offset)
+        content = stream.read(int.from_bytes(stream.read(4), "big"))
+        if stream.read(4) != zlib.crc32(content).to_bytes(4, "big"):
+            raise InvalidInputError(f"the deletion vector in {path} has a wrong checksum")
+        return _decode_vector(content)
 
 
 def _decode_vector(content: bytes) -> NDArray[np.int64]:

@@ -1,21 +1,23 @@
 """Lists a version of a Delta Lake table, as PROTOCOL.md of delta-io/delta defines it."""
 
 import base64
-import os
 import re
 import string
+import tempfile
 import uuid
 from pathlib import Path
 from typing import Any
-from urllib.parse import parse_qsl, unquote
+from urllib.parse import unquote
 
 import pyarrow as pa
 import pyroaring  # noqa: F401  # deletes.py needs it, and its absence must show before any read.
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from dualgap.errors import InvalidInputError, UnavailableError
-from dualgap.files.locations import Location, RemotePath
+from dualgap.errors import InvalidInputError
+from dualgap.files.locations import Location
+from dualgap.lake.delta_log import LogCopy, copy_log
+from dualgap.lake.logs import create_truncation_error, require_single_log
 from dualgap.lake.snapshots import (
     DeleteFile,
     Snapshot,
@@ -32,30 +34,42 @@ READER_FEATURES = {
     *("variantType", "variantType-preview"),
 }
 MAPPING_MODES: dict[str, Any] = {"none": "name", "name": "physical_name", "id": "id"}
-OUTAGE_PATTERN = re.compile(r"error sending request|status code: (429|50[0234])")
+# deltalake breaks its messages at each colon, with a coloured arrow.
+MESSAGE_BREAK = re.compile(r"\s*\x1b\[31m↳\x1b\[0m")
 Z85_TO_BASE85 = str.maketrans(
     f"{string.digits}{string.ascii_letters}.-:+=^!/*?&<>()[]{{}}@%$#",
     f"{string.digits}{string.ascii_uppercase}{string.ascii_lowercase}!#$%&()*+-;<=>?@^_`{{|}}~",
 )
 ENCODED_UUID_LENGTH = 20
+DERIVED_FORMATS_PROPERTY = "delta.universalFormat.enabledFormats"
 
 
 def list_snapshot(path: Location, version: int | None, root: Location | None) -> TableListing:
-    directory = TableDirectory(path, root)
-    if root and isinstance(path, Path):  # deltalake follows symbolic links.
-        for file in (path / "_delta_log", *(path / "_delta_log").rglob("*")):
-            directory.require_inside(file)
-    try:
-        table = _open_table(path, version)
-        features, metadata = set(table.protocol().reader_features or ()), table.metadata()
-        if unsupported := sorted(features - READER_FEATURES):
-            raise create_feature_error(f"the reader features {', '.join(unsupported)}")
-        if re.search(r'"(type|elementType|valueType)":"variant"', table.schema().to_json()):
-            raise create_feature_error("a column of the type variant")
-        schema, actions = pa.schema(table.schema().to_arrow()), pa.table(table.get_add_actions())
-    except (DeltaError, OSError) as error:
-        error_type = UnavailableError if OUTAGE_PATTERN.search(str(error)) else InvalidInputError
-        raise error_type(f"cannot read the log of the Delta Lake table: {error}") from None
+    """path is the table's directory or its log."""
+    names_log = path.name == "_delta_log"
+    directory = TableDirectory(path.resolve().parents[0] if names_log else path, root)
+    with tempfile.TemporaryDirectory(prefix="dualgap-") as name:
+        log = copy_log(directory, version, Path(name))
+        try:
+            table = DeltaTable(Path(name).as_uri())
+            if not names_log:
+                formats = table.metadata().configuration.get(DERIVED_FORMATS_PROPERTY, "")
+                require_single_log(path, "_delta_log", re.findall(r"\w+", formats.lower()))
+            return _list_files(directory, table, log)
+        except DeltaError as error:
+            message = MESSAGE_BREAK.sub(":", str(error)).replace(name, "").strip()
+            raise InvalidInputError(
+                f"cannot read the log of the Delta Lake table: {message}"
+            ) from None
+
+
+def _list_files(directory: TableDirectory, table: DeltaTable, log: LogCopy) -> TableListing:
+    features, metadata = set(table.protocol().reader_features or ()), table.metadata()
+    if unsupported := sorted(features - READER_FEATURES):
+        raise create_feature_error(f"the reader features {', '.join(unsupported)}")
+    if re.search(r'"(type|elementType|valueType)":"variant"', table.schema().to_json()):
+        raise create_feature_error("a column of the type variant")
+    schema, actions = pa.schema(table.schema().to_arrow()), pa.table(table.get_add_actions())
     # The protocol ignores the mode of a table that does not state the feature.
     has_mapping = "columnMapping" in features or table.protocol().min_reader_version == 2
     mode = metadata.configuration.get("delta.columnMapping.mode", "none") if has_mapping else "none"
@@ -67,6 +81,7 @@ def list_snapshot(path: Location, version: int | None, root: Location | None) ->
     if len(actions) and (absent := set(names).difference(actions.column_names)):
         raise InvalidInputError(f"deltalake does not report the files' {absent}; upgrade it")
     entries = actions.select(names).to_pylist() if len(actions) else []
+    _require_checksum(log, entries)
     files = []
     for entry in sorted(entries, key=lambda entry: (entry["modification_time"], entry["path"])):
         vector = entry.get("deletion_vector")
@@ -82,37 +97,26 @@ def list_snapshot(path: Location, version: int | None, root: Location | None) ->
             )
         )
     return TableListing(
-        Snapshot("delta", str(path.resolve()), str(metadata.id), table.version()),
+        Snapshot("delta", str(directory.path.resolve()), str(metadata.id), log.version),
         create_schema(schema, table.schema().to_json(), MAPPING_MODES[mode.lower()]),
         tuple(files),
     )
 
 
-def _open_table(path: Location, version: int | None) -> DeltaTable:
-    if version is not None and version < 0:
-        raise InvalidInputError(f"--snapshot {version} is no version of a Delta Lake table")
-    if isinstance(path, Path):
-        return DeltaTable(path.resolve().as_uri(), version)
-    return DeltaTable(str(path), version, _convert_options(path))
-
-
-def _convert_options(path: RemotePath) -> dict[str, str]:
-    """deltalake has its own client, which must reach the store from which pyarrow reads rows."""
-    options, converted = dict(parse_qsl(path.query.removeprefix("?"))), {}
-    if path.origin.startswith("s3://"):
-        options.pop("region", None)
-        converted["aws_region"], scheme = path.get_region(), options.pop("scheme", "https")
-        variables = map(os.environ.get, ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"))
-        if endpoint := options.pop("endpoint_override", None) or next(filter(None, variables), ""):
-            endpoint = endpoint if "://" in endpoint else f"{scheme}://{endpoint}"
-            converted["aws_endpoint_url"] = endpoint
-            converted["allow_http"] = str(endpoint.startswith("http:")).lower()
-    if options:
-        raise InvalidInputError(
-            f"the URI options {', '.join(options)} do not apply to a Delta Lake table; set the "
-            "environment variables of deltalake instead"
-        )
-    return converted
+def _require_checksum(log: LogCopy, entries: list[dict[str, Any]]) -> None:
+    """Detect a truncated commit of a writer that stores version checksums, as Spark does."""
+    vectors = filter(None, (entry.get("deletion_vector") for entry in entries))
+    totals = {
+        "numFiles": len(entries),
+        "tableSizeBytes": sum(entry["size_bytes"] for entry in entries),
+        "numDeletedRecordsOpt": sum(vector["cardinality"] for vector in vectors),
+    }
+    for key, total in totals.items():
+        if log.checksum.get(key) not in (None, total):
+            raise create_truncation_error(
+                f"a commit up to {log.version:020}.json",
+                f"{key} is {total}, but {log.version:020}.crc states {log.checksum[key]}",
+            )
 
 
 def _locate_vector(directory: TableDirectory, vector: dict[str, Any]) -> DeleteFile:

@@ -9,13 +9,13 @@ from dualgap.lake.snapshots import TableFormat, TableListing
 
 
 def find_table_format(path: Location) -> TableFormat | None:
-    """A table with both logs is read as Delta Lake, from whose log UniForm derives the other."""
+    """path is a table's directory, the log of a Delta Lake table, or an Iceberg metadata file."""
     if path.name.endswith(".metadata.json"):
         return "iceberg"
     with translate_errors(path):
         if not path.is_dir():
             return None
-        if has_table_log(path, "_delta_log"):
+        if path.name == "_delta_log" or has_table_log(path, "_delta_log"):
             return "delta"
         return "iceberg" if has_table_log(path, "metadata") else None
 
