@@ -10,7 +10,7 @@ from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.runtime.concurrency import gather_results
-from dualgap.schema.specification import FeatureSpecification
+from dualgap.schema.specification import EventTime, FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
 from tests.simulation.client import CALL_TIMEOUT, RETRY_SECONDS
 from tests.simulation.datasets import (
@@ -99,12 +99,15 @@ class Workload:
         client, blobs = self._client, BlobClient(self._client.network)
         encoded = [encode_partition(identity) for identity in identities]
         partitions = tuple(item.partition for item in encoded)
+        specification = FeatureSpecification()
+        if identities[0] in HOURS:
+            specification = replace(specification, event_time=EventTime(("time",), 3600))
         while True:
             lease_id = f"lease-{next(self._counter)}"
             lease = await client.send_request(api.OpenImport(lease_id))
             blobs.server_set, write_sequence = lease.server_set, lease.write_sequence
             request = api.AddPartitions(
-                dataset, FeatureSpecification(), partitions, write_sequence, expiry=expiry
+                dataset, specification, partitions, write_sequence, expiry=expiry
             )
             try:
                 write_segment = self._random.choice([blobs.put_blob, blobs.relay_blob])
