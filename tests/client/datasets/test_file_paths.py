@@ -78,10 +78,11 @@ def test_overwrite_is_refused_if_a_file_may_be_a_correction_or_a_successor(logs)
     assert logs.import_path("logs", overwrite=True) == [10, 12]
 
 
-@pytest.mark.parametrize("other_path", ["logs", "attempts"])
+@pytest.mark.parametrize("other_path", ["logs", "attempts", "backup"])
 def test_path_through_a_retargeted_link_is_overwritten(logs, other_path):
     logs.publish_rows(10)
     logs.import_path("logs")
+    write_rows(logs / "backup/copy", 10)
     logs.import_path(other_path)
     logs.publish_rows(11)
     with pytest.raises(ConflictError, match="--overwrite"):

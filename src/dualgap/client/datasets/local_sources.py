@@ -236,7 +236,13 @@ class LocalFiles:
             await files.describe_files(list(filter(None, map(self._locate, names))), stored=stored)
         finally:
             await files.close()
-        return [_create_path(x.name, x.content_digest, x.read_key) for x in files.descriptions]
+        # A listing has only one of the names that lead to a file.
+        found = {_create_path(item.name).resolved: item for item in files.descriptions}
+        return [
+            _create_path(name, item.content_digest, item.read_key)
+            for name in names
+            if (item := found.get(_create_path(name).resolved))
+        ]
 
     async def _count_sample(self, index: int, start: int, row_count: int) -> SampleCounts:
         key = self._files[index], start, row_count
