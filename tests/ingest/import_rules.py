@@ -9,7 +9,9 @@ from dataclasses import dataclass
 from functools import cache
 
 CLIENT = "client"
-# A shared sequence of 32 runs of equal rows is detected, and one of fewer than 30 rows is not.
+# Files that share fewer distinct rows, in any order, are never refused for an overlap.
+MIN_DISTINCT_COUNT = 8
+# A shared sequence of 32 runs of equal rows is detected, by anchors that cover 30.
 DETECTED_RUN_COUNT, MIN_DETECTED_ROW_COUNT, ANCHOR_COUNT = 32, 30, 64
 # The last value of a complete line, and of a line that a writer has not finished.
 COMPLETE_SUFFIX, UNTERMINATED_SUFFIX = ".25", ".2"
@@ -71,8 +73,7 @@ def collect_windows(rows, size):
 
 
 def may_detect_overlap(rows, other):
-    first, second = (collect_windows(item, MIN_DETECTED_ROW_COUNT) for item in (rows, other))
-    return not are_versions(rows, other) and bool(first & second)
+    return not are_versions(rows, other) and len({*rows} & {*other}) >= MIN_DISTINCT_COUNT
 
 
 @cache
