@@ -33,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             "--partition",
             action="append",
             metavar="NAME",
-            help="a partition's name (on all workers), WORKER:NAME, file name or identity; "
+            help="a partition's path (on all workers), WORKER:PATH, file name or identity; "
             "repeatable (default: all partitions)",
         )
     selection.add_argument(

@@ -162,8 +162,14 @@ class Operations:
         if request.identities is not None:
             updated = replace(updated, snapshot=request.snapshot)
         if request.expiry:
-            min_interval, expired_files = request.expiry
-            updated = replace(updated, min_interval=min_interval, expired_files=expired_files)
+            min_interval, seconds, expired_files = request.expiry
+            updated = replace(
+                updated,
+                min_interval=min_interval,
+                window_seconds=seconds,
+                expired_files=expired_files,
+            )
+        updated = replace(updated, column_history=request.column_history or updated.column_history)
         if updated != dataset:
             await self._store_dataset(request, updated, request.write_sequence)
         else:

@@ -7,6 +7,7 @@ import msgspec
 from dualgap.lake.snapshots import Snapshot
 from dualgap.protocol.records import (
     BlockReference,
+    ColumnHistory,
     Dataset,
     Job,
     JobOptions,
@@ -194,7 +195,7 @@ class AddPartitions(Change[None], frozen=True):
     New blobs were put with write_sequence.
 
     With identities, the dataset then has only those partitions, in that order, and snapshot.
-    With expiry, it then has that min_interval and those expired_files.
+    With expiry, it then has that min_interval, window_seconds and expired_files.
     """
 
     dataset: str
@@ -202,8 +203,9 @@ class AddPartitions(Change[None], frozen=True):
     partitions: tuple[Partition, ...]
     write_sequence: int = msgspec.field(name="stamp")
     identities: tuple[str, ...] | None = None
-    expiry: tuple[int | None, dict[int, int]] | None = None
+    expiry: tuple[int | None, int | None, dict[int, int]] | None = None
     snapshot: Snapshot | None = None
+    column_history: ColumnHistory | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("dataset", self.dataset), ("import", self.dataset)]

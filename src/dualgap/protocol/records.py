@@ -136,6 +136,13 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
         return self.unterminated_length is None
 
 
+class ColumnHistory(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The columns of all listed files, and the optional ones that the last added file lacked."""
+
+    known_columns: tuple[str, ...] = ()
+    absent_columns: tuple[str, ...] = ()
+
+
 class Dataset(msgspec.Struct, frozen=True):
     """Blob: partitions in import order.
 
@@ -147,7 +154,8 @@ class Dataset(msgspec.Struct, frozen=True):
 
     Intervals that start before min_interval have expired, and every partition has a later one.
     expired_files has the last interval of files without a later one, by the keys of
-    compute_file_key, so that an import need not read them again.
+    compute_file_key, so that an import need not read them again. window_seconds is the last
+    --window, if it is known. column_history is recorded only with --feature-columns.
 
     With snapshot, the partitions are all of its data files that have unexpired rows.
     """
@@ -160,6 +168,8 @@ class Dataset(msgspec.Struct, frozen=True):
     min_interval: int | None = None
     expired_files: dict[int, int] = {}
     snapshot: Snapshot | None = None
+    window_seconds: int | None = None
+    column_history: ColumnHistory = ColumnHistory()
 
     def require_complete_snapshot(self, name: str, kept: Sequence[Partition]) -> None:
         if self.snapshot and 0 < len(kept) < len(self.partitions):

@@ -16,7 +16,7 @@ from dualgap.schema.durations import format_interval
 
 # Even single rows retain their partition if they are only this late, as by a wrong time zone.
 MAX_CLOCK_SKEW_SECONDS = 86_400
-# Without a window, the newest interval is only displayed. It is that of a window of this length.
+# Without a window, the newest interval is that of a window of this length.
 DEFAULT_WINDOW_SECONDS = 7 * 86_400
 
 
@@ -58,8 +58,9 @@ NO_WINDOW = Window()
 
 
 def get_window(dataset: Dataset) -> Window:
-    event_time = dataset.specification.event_time
-    return Window(event_time.resolution, dataset.min_interval) if event_time else NO_WINDOW
+    if not (event_time := dataset.specification.event_time):
+        return NO_WINDOW
+    return Window(event_time.resolution, dataset.min_interval, dataset.window_seconds)
 
 
 def list_retaining_intervals(partition: Partition, resolution: int) -> list[int]:

@@ -12,6 +12,7 @@ from sklearn.metrics import log_loss
 
 from dualgap import Client, LocalCluster, ReadOptions, predict_table
 from dualgap.checkpoints.committed_state import read_manifest
+from dualgap.cli.dataset import describe_dataset
 from dualgap.errors import ConflictError, InvalidInputError
 
 START = 1_767_225_600  # 2026-01-01
@@ -441,3 +442,13 @@ def test_options_that_need_the_same_times_are_refused(shared_client, unique_name
         client.train_model(unique_name, untimed, half_life="1h")
     client.train_model(unique_name, untimed)
     client.train_model(unique_name, timed, half_life="1h", warm_start=True)
+
+
+def test_dataset_reports_the_newest_interval_of_its_own_window(
+    shared_client, unique_name, tmp_path
+):
+    write_table(tmp_path / "a.csv", create_hours(range(12)))
+    write_table(tmp_path / "b.csv", create_hour(17, 20))
+    shared_client.import_files(unique_name, tmp_path, OPTIONS, window="12h")
+    fields = describe_dataset(unique_name, shared_client.get_dataset(unique_name))
+    assert (fields["newest_interval"], fields["future_row_count"]) == ("2026-01-01T11:00:00Z", 20)

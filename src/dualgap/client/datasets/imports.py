@@ -25,6 +25,7 @@ from dualgap.client.datasets.expired_files import (
 )
 from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
 from dualgap.client.datasets.partition_repair import PartitionRepair
+from dualgap.client.datasets.renamed_columns import update_column_history
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.sources import Listing, Source, SourceLister, merge_equal_files
 from dualgap.client.datasets.table_mirrors import adapt_rules, omit_outdated_partitions
@@ -43,7 +44,7 @@ from dualgap.protocol.api import AddPartitions, CountResponses, GetDataset
 from dualgap.protocol.duplicates import get_rows_key, require_same_sampling_rate
 from dualgap.protocol.file_paths import is_inside, list_names, list_owned_names
 from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import
-from dualgap.protocol.records import Dataset, Partition
+from dualgap.protocol.records import ColumnHistory, Dataset, Partition
 from dualgap.protocol.validation import validate_count, validate_name
 from dualgap.protocol.windows import get_window
 from dualgap.rows.packed.dictionary import Dictionary
@@ -254,8 +255,11 @@ class _ImportPlanner:
             record, result, zip(sources, files, strict=True), copies
         )
         added = {part.identity for part in result.added}
-        new = (descriptions[index] for index, part in written.items() if part.identity in added)
-        absent_columns = Counter(name for source in new for name in source.absent_columns)
+        new = {index for index, part in written.items() if part.identity in added}
+        absent_columns = Counter(x for index in new for x in descriptions[index].absent_columns)
+        column_history = update_column_history(
+            record.column_history if record else ColumnHistory(), specification, descriptions, new
+        )
         result = dataclasses.replace(
             result,
             absent_columns=dict(absent_columns),
@@ -285,8 +289,9 @@ class _ImportPlanner:
             changed,
             self._lease.write_sequence,
             identities,
-            (result.min_interval, expired_files),
+            (result.min_interval, result.window.length, expired_files),
             snapshot,
+            column_history,
         )
         self._last_plan = (record, listing, min_interval), (result, request)
         return result, request
