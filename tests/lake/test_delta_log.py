@@ -204,3 +204,11 @@ def test_log_that_uniform_derives_is_ignored(path, name, table_format):
     metadata = list_actions(path, "metaData")[0] | {"configuration": configuration}
     commit_actions(path, {"metaData": metadata})
     assert list_table(path, None).snapshot.table_format == "delta"
+
+
+def test_file_that_is_live_with_two_vectors_is_refused(path):
+    """Its commit has lost the remove action, so each row would count twice."""
+    lines = commit_two_vectors(path)
+    get_log_path(path, 2).write_text(lines[1])
+    with pytest.raises(InvalidInputError, match=r"is truncated.*\.parquet is added twice"):
+        list_table(path, None)

@@ -5,6 +5,7 @@ import re
 import string
 import tempfile
 import uuid
+from collections import Counter
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -81,7 +82,7 @@ def _list_files(directory: TableDirectory, table: DeltaTable, log: LogCopy) -> T
     if len(actions) and (absent := set(names).difference(actions.column_names)):
         raise InvalidInputError(f"deltalake does not report the files' {absent}; upgrade it")
     entries = actions.select(names).to_pylist() if len(actions) else []
-    _require_checksum(log, entries)
+    _require_complete_state(log, entries)
     files = []
     for entry in sorted(entries, key=lambda entry: (entry["modification_time"], entry["path"])):
         vector = entry.get("deletion_vector")
@@ -103,8 +104,12 @@ def _list_files(directory: TableDirectory, table: DeltaTable, log: LogCopy) -> T
     )
 
 
-def _require_checksum(log: LogCopy, entries: list[dict[str, Any]]) -> None:
-    """Detect a truncated commit of a writer that stores version checksums, as Spark does."""
+def _require_complete_state(log: LogCopy, entries: list[dict[str, Any]]) -> None:
+    """Detect a truncated commit by a lost removal, or by a version checksum such as Spark's."""
+    name = f"a commit up to {log.version:020}.json"
+    for path, count in Counter(entry["path"] for entry in entries).most_common(1):
+        if count > 1:
+            raise create_truncation_error(name, f"{path} is added twice")
     vectors = filter(None, (entry.get("deletion_vector") for entry in entries))
     totals = {
         "numFiles": len(entries),
@@ -114,7 +119,7 @@ def _require_checksum(log: LogCopy, entries: list[dict[str, Any]]) -> None:
     for key, total in totals.items():
         if log.checksum.get(key) not in (None, total):
             raise create_truncation_error(
-                f"a commit up to {log.version:020}.json",
+                name,
                 f"{key} is {total}, but {log.version:020}.crc states {log.checksum[key]}",
             )
 
