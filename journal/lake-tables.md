@@ -1,6 +1,7 @@
 # Delta Lake and Iceberg tables, DataFrames, and unchanged objects
 
 A directory with a table's log was refused, so users exported a copy for each refresh. An unchanged import from S3 read every object again.
+The logs are now [read in another way](lake-logs.md).
 
 ## Design
 
