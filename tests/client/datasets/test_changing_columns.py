@@ -362,3 +362,18 @@ def test_replacement_with_a_copy_and_an_added_column_equals_a_fresh_import(
     assert [part.row_identity for part in actual.partitions] == [
         part.row_identity for part in expected.partitions
     ]
+
+
+@pytest.mark.parametrize("name", ["user-city", "1-3"])
+@pytest.mark.parametrize("repeats_options", [False, True])
+def test_absent_feature_whose_name_resembles_a_range_selects_no_column(
+    shared_client, unique_name, write_table, name, repeats_options
+):
+    options = ReadOptions(feature_columns=("user", name))
+    first = create_hour(0).append_column(name, create_hour(0)["city"])
+    shared_client.import_files(unique_name, write_table("first", first), options)
+    expected = shared_client.get_dataset(unique_name).specification.hashing
+    options = options if repeats_options else ReadOptions()
+    result = shared_client.import_files(unique_name, write_table("second", create_hour(1)), options)
+    assert result.absent_columns == {name: 1}
+    assert shared_client.get_dataset(unique_name).specification.hashing == expected

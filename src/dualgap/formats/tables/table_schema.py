@@ -68,12 +68,17 @@ class TableSchema:
         for reference in references:
             first, _, last = map(normalize_name, reference.partition("-"))
             start, end = self.positions.get(first, -1), self.positions.get(last, -1)
-            if first and 0 <= start <= end and normalize_name(reference) not in self.positions:
+            name = normalize_name(reference)
+            if (
+                first
+                and 0 <= start <= end
+                and not (name in self.positions or name in self.absent_names)
+            ):
                 names.update(self.names[start : end + 1])
-            elif fields := self._list_struct_fields(normalize_name(reference)):
+            elif fields := self._list_struct_fields(name):
                 names.update(fields)
-            elif normalize_name(reference) in self.absent_names:
-                names.add(normalize_name(reference))
+            elif name in self.absent_names:
+                names.add(name)
             else:
                 names.add(self.find_column(reference, purpose))
         return names
