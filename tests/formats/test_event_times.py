@@ -1,7 +1,9 @@
 """--time-column gives each row the start of its interval, however the time is written."""
 
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
+from itertools import permutations
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pyarrow as pa
@@ -73,14 +75,20 @@ TEXTS = {
             "2024-01-31-03",
             "20240131035958",
             "202401310359",
+            "20240131035958123",
+            "20240131035958123456",
+            "20240131035958123456789",
+            "20240131T035958Z",
+            "2024-01-30T22-0500",
+            "2024_01_31_03",
             " 2024-01-31T03 ",
             f"{SECONDS}.25",
             *(str(SECONDS * 10**digits) for digits in (0, 3, 6, 9)),
         ],
         HOUR,
     ),
-    "2024-01-31": DAY,
-    "20240131": DAY,
+    **dict.fromkeys(["2024-01-31", "20240131", "2024-01-31Z", "2024-01-31 UTC"], DAY),
+    "2024-01-31+01:00": DAY - 3600,
 }
 
 
@@ -109,12 +117,40 @@ def test_texts_have_the_same_time_alone_and_together(tmp_path, suffix):
         ("dt=2024-01-31/hour=2024-01-31T03", "hour", HOUR, ("dt",)),
         ("ts=2024-01-31 03%3A00%3A00", "ts", HOUR, ()),
         (f"ts={HOUR}", "ts", HOUR, ()),
+        *(
+            (directory, name, HOUR, ())
+            for directory in (
+                "year=2024/month=01/date=31/hour=03",
+                "yyyy=2024/mon=01/dd=31/hh=03",
+                "month=2024-01/day=31/hour=03",
+                "month=202401/day=31/hour=03",
+                "month=2024-01-01/day=31/hour=03",
+                "dt=2024-01-31 00%3A00%3A00.000000/hour=3",
+                "dt=2024-01-31T03%3A00%3A00Z/hour=3",
+                f"dt={DAY}/hour=3",
+                "event_date=2024-01-31/event_hour=3",
+                "hour=0359/dt=2024-01-31",
+            )
+            for name in (item.partition("=")[0] for item in directory.split("/"))
+        ),
+        ("year=2024/month=01/x=31/hour=03", "x", HOUR, ()),
+        ("dt=2024-01-31/time=0359", "time", HOUR, ()),
+        ("dt=2024-01-31/time=2015", "time", DAY + 20 * 3600, ()),
+        ("p=2024/month=01/day=31", "p", DAY, ()),
+        (f"dt=2024-01-30/ts={HOUR}", "ts", HOUR, ("dt",)),
+        ("dt=2024-01-31/hour=3/load_date=2024-02-05", "dt", HOUR, ("load_date",)),
+        ("y=2024/m=01/d=31/h=03", "y,m,d,h", HOUR, ()),
+        ("dt=2024-01-31/hour=2024-01-31T03", "dt", HOUR, ()),
+        ("dt=2024-01-31/campaign=2019/hour=3", "hour", HOUR, ("campaign",)),
+        ("year=2024/dt=2024-01-31/hour=3", "hour", HOUR, ("year",)),
+        ("dt=2024-01-31/day_of_week=3/shard=3", "dt", DAY, ("day_of_week", "shard")),
+        ("dt=2024-01-31/local_hour=4", "dt,", DAY, ("local_hour",)),
     ],
 )
 def test_hive_directories(tmp_path, suffix, directory, time_column, expected, features):
     path = write_table(tmp_path / directory / f"a.{suffix}")
     assert read_times(path, time_column) == [expected] * 2
-    assert list_features(path, time_column=time_column) == (*features, "site")
+    assert list_features(path, time_column=time_column) == tuple(sorted([*features, "site"]))
 
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])
@@ -133,6 +169,142 @@ def test_hive_directories_whose_columns_are_also_in_the_file(tmp_path, suffix, d
     for time_column in directory.partition("=")[0], "hour":
         assert read_times(path, time_column) == [HOUR] * 2
         assert list_features(path, time_column=time_column) == ("site",)
+
+
+def test_order_of_named_parts_has_no_meaning(tmp_path):
+    fields = {"year": 2024, "month": 3, "day": 5, "hour": 7}
+    expected = [datetime(*fields.values(), tzinfo=UTC).timestamp()] * 2
+    table = write_table(tmp_path / "a.csv", **{name: [fields[name]] * 2 for name in fields})
+    for names in permutations(fields):
+        path = write_table(
+            tmp_path.joinpath(*(f"{name}={fields[name]}" for name in names), "a.csv")
+        )
+        assert read_times(path, names[0]) == read_times(table, ",".join(names)) == expected
+        event_time = open_source(path, ReadOptions(time_column=names[0])).specification.event_time
+        assert event_time.columns == tuple(fields)
+
+
+@pytest.mark.parametrize(
+    ("directory", "time_column", "message"),
+    [
+        ("year=2024/month=01/x=31/hour=03", "hour", "valid year, month and day in the partitions"),
+        ("year=2024/month=01/x=31/hour=03", "year", "no part has the day; list all parts"),
+        ("year=2024/month=01/hour=03", "year,month,hour", "no part has the day"),
+        ("year=24/month=01/day=31", "year", "has '24'; expected a date"),
+        ("dt=2024-01-31/minute=15", "dt", "no part has the hour"),
+        ("dt=2024-01-31/hour=130", "dt", "'hour' is no date, no clock"),
+        ("dt=2024-01-31/hour=24", "dt", "out of range"),
+        ("dt=2024-01-31/hour=__HIVE_DEFAULT_PARTITION__", "dt", "'hour' has no value"),
+        ("dt=2024-01-31T05%3A00/hour=3", "dt", "differ in the hour"),
+        ("dt=2024-01-31/local_hour=4", "dt", "pass --time-column dt,local_hour"),
+        ("dt=2024-01-31/at=03%3A00", "dt", "pass --time-column dt,at"),
+        ("dt=2024-01-31/loaded=2024-02-05/hour=3", "hour", "may be in any of 'dt', 'loaded'"),
+        ("dt=2024-01-31/hour=3/load_date=2024-02-05", "load_date", "may have the rows' hour"),
+        ("dt=240131035958", "dt", "nor an epoch from 1991 to 2049"),
+    ],
+)
+def test_directories_that_give_no_certain_time_are_refused(
+    tmp_path, directory, time_column, message
+):
+    with pytest.raises(InvalidInputError, match=message):
+        read_times(write_table(tmp_path / directory / "a.csv"), time_column)
+
+
+def test_hour_directory_is_irrelevant_to_a_resolution_of_days(tmp_path):
+    path = write_table(tmp_path / "dt=2024-01-31" / "local_hour=4" / "a.csv")
+    assert read_times(path, "dt", time_resolution="1d") == [DAY] * 2
+
+
+@pytest.mark.parametrize(
+    "day",
+    [
+        date(2024, 1, 31),
+        datetime(2024, 1, 31),
+        datetime(2024, 1, 31, tzinfo=UTC),
+        "2024-01-31 00:00:00",
+        20240131,
+        DAY * 1000,
+    ],
+)
+def test_typed_parts(tmp_path, day):
+    for clock in 3, 3.0, "03", "0359", "035958", "3:59", "04:59:58.5+01:00", time(3, 59, 58):
+        path = write_table(tmp_path / "a.parquet", day=[day] * 2, slot=[clock] * 2)
+        assert read_times(path, "day,slot") == [HOUR] * 2, clock
+
+
+def test_hour_is_in_the_zone_of_its_day(tmp_path):
+    day = datetime(2024, 3, 31, tzinfo=ZoneInfo("Europe/Berlin"))  # Summer time starts at 2:00.
+    path = write_table(tmp_path / "a.parquet", day=[day] * 2, hour=[1, 3])
+    assert read_times(path, "day,hour") == [day.timestamp() + 3600 * hours for hours in (1, 2)]
+
+
+def test_timestamp_that_contradicts_the_hour_is_quoted(tmp_path):
+    path = write_table(tmp_path / "a.parquet", day=[TIME] * 2, hour=[3, 4])
+    with pytest.raises(
+        InvalidInputError, match=r"row 2: .*'2024-01-31T03:59:58,4': the parts differ"
+    ):
+        read_times(path, "day,hour")
+
+
+@pytest.mark.parametrize(
+    ("clocks", "message"),
+    [
+        ([1230, 130], "row 2: .* '2024-01-31,130': 'slot' is no date, no clock"),
+        ([1230, 15], "several widths, such as 1230 and 15"),
+        ([123000, 1230], "several widths"),
+        ([3, None], "row 2: .*'slot' has no value"),
+        ([timedelta(seconds=3)] * 2, "has the type duration"),
+    ],
+)
+def test_ambiguous_clocks_are_refused(tmp_path, clocks, message):
+    path = write_table(tmp_path / "a.parquet", day=[date(2024, 1, 31)] * 2, slot=clocks)
+    with pytest.raises(InvalidInputError, match=message):
+        read_times(path, "day,slot")
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("row_count", [1, 3])
+@pytest.mark.parametrize(
+    "cell",
+    [
+        *("2024-01-31 130", "2024-01-31T12345", "2024-1-1103", "2024-01-113", "20240131T359"),
+        *(202401313, 2024013103, 20240131359, 2024013135958, 2024013103595812, 20240132035958),
+        *(2601311200, 240131035958, 31012024035958, 638_422_703_980_000_000),
+    ],
+)
+def test_digits_without_a_certain_time_are_refused(tmp_path, suffix, row_count, cell):
+    path = write_table(tmp_path / f"a.{suffix}", ts=[cell] * row_count)
+    with pytest.raises(InvalidInputError, match=f"time column 'ts' has '{cell}'"):
+        read_times(path)
+
+
+def test_compact_time_without_the_zero_of_its_hour_is_no_epoch(tmp_path):
+    path = write_table(tmp_path / "a.csv", ts=[20240131135958, 20240131145958, 2024013135958])
+    with pytest.raises(InvalidInputError, match="line 4: time column 'ts' has '2024013135958'"):
+        read_times(path)
+
+
+def test_few_epochs_of_wrong_clocks_stay_valid(tmp_path):
+    cells = [SECONDS] * 4 + [315_532_800, 2_024_013_103, 2**32 - 1]
+    assert read_times(write_table(tmp_path / "a.csv", ts=cells), time_resolution="1s") == cells
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_file_that_stores_its_hour_partition_has_the_directory_s_time(tmp_path, suffix):
+    path = write_table(tmp_path / "hour=2024013103" / f"a.{suffix}", hour=[2024013103] * 2)
+    assert read_times(path, "hour") == [HOUR] * 2
+
+
+@pytest.mark.parametrize("time_column", [None, "dt"])
+def test_stored_columns_are_not_completed_again(tmp_path, time_column):
+    """The file keeps its features and its digest, whichever rules have chosen the columns."""
+    path = write_table(tmp_path / "dt=2024-01-31" / "hour=3" / "a.csv")
+    first = open_source(path, ReadOptions(time_column="dt,"))
+    options = ReadOptions(time_column=time_column, dataset_specification=first.specification)
+    later = open_source(path, options)
+    assert later.specification == first.specification
+    assert later.row_parameters == {"dt": "2024-01-31", "hour": "3"}
+    assert later.specification.hashing.categorical_columns == ("hour", "site")
 
 
 def test_hour_of_a_time_is_a_feature_if_it_is_listed(tmp_path):

@@ -4,6 +4,7 @@ That file has the snapshot's columns, under their current names, and the partiti
 """
 
 from collections.abc import Iterator, Sequence
+from datetime import time
 from typing import Any
 
 import numpy as np
@@ -100,6 +101,8 @@ class LakeParquetFile(RetryingParquetFile):
                 return self._project_cells(combine_chunks(table[stored.name]), field.type)
             if (value := self._constants.get(field.name)) is None:
                 return pa.nulls(len(table), field.type)
+            if pa.types.is_time(field.type):  # Arrow cannot cast text to it.
+                value = time.fromisoformat(value)
             cells = pa.array([value], None if isinstance(value, str) else field.type)
             return pa.repeat(cells.cast(field.type)[0], len(table))
 

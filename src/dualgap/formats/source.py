@@ -65,8 +65,7 @@ class ReadRequest:
         """Return those of the Hive directories, or those that a table's log has instead."""
         if not self.lake_file:
             return find_partition_values(self.path)
-        values = self.lake_file.data_file.decode_partition_values()
-        return {name: "" if value is None else str(value) for name, value in values.items()}
+        return self.lake_file.data_file.format_partition_values()
 
     @property
     def known_specification(self) -> FeatureSpecification:

@@ -252,10 +252,11 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         batch = self.create_batch(
             offsets, indices.to_numpy(), values, labels, weights, base_margins
         )
-        rows, directories = batch.rows, self._time_directories
+        rows = batch.rows
         if event_time := self.specification.event_time:
-            constants = {name: pa.repeat(text, len(lengths)) for name, text in directories.items()}
-            times = convert_times({**columns, **constants}, event_time, directories, weights)
+            times = convert_times(
+                columns, event_time, self.request, self._time_directories, weights
+            )
             rows = dataclasses.replace(rows, times=times)
         constants = {
             name: pa.repeat(text, len(lengths)) for name, text in self._extra_directories.items()

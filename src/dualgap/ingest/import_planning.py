@@ -55,12 +55,13 @@ def identify_object(
 
 
 def identify_data_files(table: TableListing) -> list[SourceFile]:
+    partition_samples = table.sample_partitions()
     return [
         SourceFile(
             file.name,
             file.byte_count,
             compute_digest(f"{file.key} {table.schema.key}".encode()),
-            LakeFile(file, table.schema),
+            LakeFile(file, table.schema, partition_samples),
         )
         for file in table.files
     ]

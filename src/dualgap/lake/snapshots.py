@@ -72,8 +72,12 @@ class DataFile(msgspec.Struct, frozen=True):
     deletes: tuple[DeleteFile, ...]
 
     def decode_partition_values(self) -> dict[str, Any]:
-        """Dates, decimals and timestamps without a zone are text."""
+        """Dates, times, decimals and timestamps without a zone are text."""
         return msgspec.msgpack.decode(self.partition_values, type=dict[str, Any])
+
+    def format_partition_values(self) -> dict[str, str]:
+        values = self.decode_partition_values()
+        return {name: "" if value is None else str(value) for name, value in values.items()}
 
 
 class TableListing(msgspec.Struct, frozen=True):
@@ -81,12 +85,24 @@ class TableListing(msgspec.Struct, frozen=True):
     schema: LakeSchema
     files: tuple[DataFile, ...]
 
+    def sample_partitions(self) -> tuple[tuple[str, str], ...]:
+        """Return each partition column of any file, with its last text that is not empty."""
+        samples: dict[str, str] = {}
+        for file in self.files:
+            for name, text in file.format_partition_values().items():
+                samples[name] = text or samples.get(name, "")
+        return tuple(samples.items())
+
 
 class LakeFile(msgspec.Struct, frozen=True):
-    """All that a reader of a data file needs from the log."""
+    """All that a reader of a data file needs from the log.
+
+    partition_samples is the result of TableListing.sample_partitions.
+    """
 
     data_file: DataFile
     schema: LakeSchema
+    partition_samples: tuple[tuple[str, str], ...] = ()
 
 
 def create_schema(

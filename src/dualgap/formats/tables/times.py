@@ -1,9 +1,7 @@
 """Converts the columns of --time-column to intervals, as docs/input.md defines."""
 
 import contextlib
-import re
-from collections.abc import Mapping
-from datetime import datetime
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -12,66 +10,162 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError, InvalidRowError
-from dualgap.formats.tables.arrow_types import decode_cells
+from dualgap.formats.source import ReadRequest
+from dualgap.formats.tables.arrow_types import decode_cells, normalize_name
 from dualgap.formats.tables.cells import convert_text
+from dualgap.formats.tables.time_columns import list_partition_samples
+from dualgap.formats.tables.time_parts import assemble_time, split_datetime
+from dualgap.formats.tables.time_values import (
+    EPOCH_DIGIT_COUNTS,
+    MIN_EPOCH_SECONDS,
+    PLAUSIBLE_YEARS,
+    UNITS_PER_SECOND,
+    Seconds,
+    TimeFields,
+    convert_time_numbers,
+    count_seconds,
+    parse_date,
+)
 from dualgap.formats.text import quote_text
-from dualgap.schema.column_types import FLOAT, ZONE_PATTERN, count_nanoseconds
+from dualgap.schema.column_types import FLOAT
 from dualgap.schema.specification import EventTime
 
-Seconds = NDArray[np.float64]  # Since 1970 UTC, or NaN for a cell that is no time.
-
 MIN_SECONDS, MAX_SECONDS = -62_135_596_800, 253_402_300_799  # The years 1 to 9999.
-# Smaller numbers, which would precede March 1973, are indices of hours or days.
-MIN_EPOCH_SECONDS = 1e8
-UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
-DATE_AND_TIME = re.compile(
-    r"(?:(\d{4})[-/](\d\d?)[-/](\d\d?)|((?:19|20)\d\d)(\d\d)(\d\d))"
-    r"(?:[-T_ ]?(\d\d?)(?:(?P<separator>[-:]?)(\d\d?)(?:(?P=separator)(\d\d)(?:[.,]\d+)?)?)?"
-    rf" ?({ZONE_PATTERN})?)?",
-    re.ASCII,
-)
 
 
 def convert_times(
     columns: Mapping[str, Any],
     event_time: EventTime,
-    directories: Mapping[str, str],
+    request: ReadRequest,
+    constant_names: Collection[str],
     weights: NDArray[np.float64] | None,
 ) -> NDArray[np.int64]:
-    """Return Rows.times, without the rows of weight 0. directories has the constant columns."""
-    names = event_time.columns
-    is_constant = directories.keys() >= set(names)
-    parts = [decode_cells(columns[name][: 1 if is_constant else None], name) for name in names]
-    cells = parts[0]
+    """Return Rows.times, without the rows of weight 0. Directories have the constant_names."""
+    names, row_count = event_time.columns, len(next(iter(columns.values())))
+    texts = {normalize_name(key): text for key, text in request.find_partition_values().items()}
+    partition_names = list_partition_samples(request).keys()
+    is_constant = all(name in constant_names for name in names)
+    parts = [
+        pa.repeat(texts[name], min(row_count, 1) if is_constant else row_count)
+        if name in constant_names
+        else _decode_part(columns[name], name)
+        for name in names
+    ]
     if len(parts) > 1:
-        cells = pc.binary_join_element_wise(*map(_format_part, parts, names), "-")
-    is_text = is_constant or len(parts) > 1
-    seconds = _parse_texts(cells) if is_text else _convert_cells(cells, names[0])
+        # A file that precedes a table's partitioning by the hour may have only the date.
+        seconds = _assemble_times(parts, names, partition_names - texts.keys())
+    else:
+        seconds = _convert_cells(parts[0], names[0], names[0] in partition_names)
     if not (is_valid := (seconds >= MIN_SECONDS) & (seconds <= MAX_SECONDS)).all():
-        row, name = int(is_valid.argmin()), quote_text(",".join(names))
-        if not (text := _format_part(cells[row : row + 1], names[0])[0].as_py()):
-            raise InvalidRowError(f"time column {name} has no value", row)
-        raise InvalidRowError(
-            f"time column {name} has {quote_text(text)}; expected a date, a timestamp such as "
-            "2024-01-31T23:59:00Z, or seconds or milliseconds since 1970",
-            row,
-        )
+        row = int(is_valid.argmin())
+        cause = _describe_invalid_row([cells[row : row + 1] for cells in parts], names)
+        raise InvalidRowError(f"time column {quote_text(','.join(names))} has {cause}", row)
     starts = seconds.astype(np.int64) // event_time.resolution * event_time.resolution
     starts = np.maximum(starts, MIN_SECONDS)
-    starts = starts.repeat(len(columns[names[0]])) if is_constant else starts
+    starts = starts.repeat(row_count) if is_constant else starts
     return starts if weights is None else starts[weights > 0]
 
 
-def _format_part(cells: Any, name: str) -> Any:
-    if pa.types.is_nested(cells.type):
+def _decode_part(cells: Any, name: str) -> Any:
+    cells = decode_cells(cells, name)
+    if pa.types.is_nested(cells.type) or pa.types.is_duration(cells.type):
         raise InvalidInputError(f"time column {quote_text(name)} has the type {cells.type}")
+    return cells
+
+
+def _describe_invalid_row(parts: Sequence[Any], names: Sequence[str]) -> str:
+    if len(parts) > 1:
+        values = [_encode_part(*item)[0][0] for item in zip(parts, names, strict=True)]
+        try:
+            assemble_time(names, values)
+        except ValueError as error:
+            return f"{quote_text(','.join(map(_format_value, values)))}: {error}"
     # Arrow could not format every timestamp, nor find every time zone.
-    return convert_text(
-        cells.view(pa.int64()) if pa.types.is_timestamp(cells.type) else cells, name
+    cells = parts[0].view(pa.int64()) if pa.types.is_timestamp(parts[0].type) else parts[0]
+    if not (text := convert_text(cells, names[0])[0].as_py()):
+        return "no value"
+    if not (FLOAT.fullmatch(text) and float(text) >= MIN_EPOCH_SECONDS):
+        return (
+            f"{quote_text(text)}; expected a date, a timestamp such as 2024-01-31T23:59:00Z, or "
+            "seconds or milliseconds since 1970"
+        )
+    first_year, stop_year = PLAUSIBLE_YEARS
+    cause = f"is no date of fixed width, nor an epoch from {first_year} to {stop_year - 1}"
+    digits = f"{float(text):.0f}"
+    if len(digits) in EPOCH_DIGIT_COUNTS and parse_date(digits[:8]):
+        cause = "may start with YYYYMMDDHH or seconds since 1970"
+    return f"{quote_text(text)}, which {cause}; write it like 2024-01-31T23:59"
+
+
+def _format_value(value: str | TimeFields | None) -> str:
+    if isinstance(value, TimeFields):
+        return "{:04}-{:02}-{:02}T{:02}:{:02}:{:02}".format(*value.values)
+    return value or ""
+
+
+def _assemble_times(
+    parts: Sequence[Any], names: Sequence[str], optional: Collection[str]
+) -> Seconds:
+    """Assemble each distinct combination once. A null of the optional names counts as 0."""
+    distinct_values, part_indices = zip(*map(_encode_part, parts, names), strict=True)
+    keys = np.zeros(len(parts[0]), np.int64)
+    for values, indices in zip(distinct_values, part_indices, strict=True):
+        encoded = pa.array(keys * len(values) + indices).dictionary_encode()
+        keys = encoded.indices.to_numpy().astype(np.int64)
+    rows = np.zeros(len(encoded.dictionary), np.int64)
+    rows[keys] = np.arange(len(keys))
+    combinations = (
+        [values[index] or ("0" if name in optional else None) for index in indices[rows].tolist()]
+        for name, values, indices in zip(names, distinct_values, part_indices, strict=True)
     )
+    seconds = np.full(len(rows), np.nan)
+    for index, combination in enumerate(zip(*combinations, strict=True)):
+        try:
+            seconds[index] = assemble_time(names, combination)
+        except ValueError:
+            continue
+    for name, values, indices in zip(names, distinct_values, part_indices, strict=True):
+        valid_indices = np.unique(indices[rows[~np.isnan(seconds)]]).tolist()
+        _require_fixed_width([values[index] for index in valid_indices], name)
+    return seconds[keys]
 
 
-def _convert_cells(cells: Any, name: str) -> Seconds:
+def _require_fixed_width(values: Sequence[Any], name: str) -> None:
+    """As integers, 00:15 is 15 beside 1230, and 00:12:30 is 1230 beside 123000."""
+    texts = (value for value in values if isinstance(value, str) and value.isdigit())
+    examples = {max(2, len(text)): text for text in texts if len(text) <= len("HHMMSS")}
+    if len(examples) > 1:
+        raise InvalidInputError(
+            f"time column {quote_text(name)} has numbers of several widths, such as "
+            f"{' and '.join(examples.values())}; write a clock like 03:59, or with leading zeros"
+        )
+
+
+def _encode_part(cells: Any, name: str) -> tuple[list[Any], NDArray[Any]]:
+    """Return the distinct texts or TimeFields, and the index of each cell among them."""
+    if pa.types.is_timestamp(cells.type):
+        seconds = _convert_cells(cells, name, False)
+        is_invalid = ~((seconds > MIN_SECONDS) & (seconds < MAX_SECONDS))
+        counts = pa.array(np.nan_to_num(seconds).astype(np.int64), mask=is_invalid)
+        cells = counts.view(pa.timestamp("s", cells.type.tz))
+    elif not (pa.types.is_integer(cells.type) or pa.types.is_date(cells.type)):
+        cells = _strip_fractions(convert_text(cells, name))
+    encoded = cells.dictionary_encode(null_encoding="encode")
+    distinct, indices = encoded.dictionary, encoded.indices.to_numpy()
+    if not pa.types.is_timestamp(cells.type):
+        return convert_text(distinct, name).to_pylist(), indices
+    try:
+        return [value and split_datetime(value) for value in distinct.to_pylist()], indices
+    except (OverflowError, pa.ArrowInvalid) as error:  # The time zone may be unknown.
+        raise InvalidInputError(f"time column {quote_text(name)} is invalid: {error}") from None
+
+
+def _strip_fractions(cells: Any) -> Any:
+    """Without fractions of a second, few cells are distinct."""
+    return pc.replace_substring_regex(cells, r"(:\d\d)[.,]\d+", r"\1")
+
+
+def _convert_cells(cells: Any, name: str, is_partition: bool) -> Seconds:
     if pa.types.is_date(cells.type):
         cells = cells.cast(pa.timestamp("s"), safe=False)
     if pa.types.is_timestamp(cells.type):
@@ -79,69 +173,23 @@ def _convert_cells(cells: Any, name: str) -> Seconds:
         seconds = (counts // UNITS_PER_SECOND[cells.type.unit]).astype(np.float64)
         return np.where(cells.is_null().to_numpy(zero_copy_only=False), np.nan, seconds)
     if not (pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type)):
-        cells = _format_part(cells, name)
+        cells = convert_text(cells, name)
     is_text = cells.type == pa.string()
     timestamp_types = [pa.timestamp("us", "UTC"), pa.timestamp("us")] if is_text else []
     for cell_type in pa.int64(), pa.float64(), *timestamp_types:
         with contextlib.suppress(pa.ArrowInvalid):
             cells[:1].cast(cell_type)  # A failing cast is slow for every cell.
-            convert = _convert_cells if cell_type in timestamp_types else _convert_numbers
-            return convert(cells.cast(cell_type), name)
-    cells = cells.cast(pa.string())
-    # Without fractions, few cells are distinct.
-    return _parse_texts(pc.replace_substring_regex(cells, r"(:\d\d)[.,]\d+", r"\1"), name)
+            if cell_type in timestamp_types:
+                return _convert_cells(cells.cast(cell_type), name, is_partition)
+            return convert_time_numbers(cells.cast(cell_type).fill_null(0).to_numpy(), is_partition)
+    return _parse_texts(_strip_fractions(cells.cast(pa.string())), is_partition)
 
 
-def _convert_numbers(cells: Any, name: str) -> Seconds:
-    """The magnitude decides the unit. 8, 12 and 14 digits that start with a year are dates."""
-    numbers = cells.fill_null(0).to_numpy()
-    seconds = _divide_by_units(numbers)
-    is_compact = np.zeros(len(numbers), bool)
-    for scale in 1e4, 1e8, 1e10:
-        is_compact |= (numbers >= 1900 * scale) & (numbers < 2100 * scale)
-    if is_compact.any():
-        texts = pa.array(numbers[is_compact].astype(np.int64)).cast(pa.string())
-        seconds[is_compact] = _parse_texts(texts)
-    if len(numbers) > 1 and ((numbers >= 1900e6) & (numbers < 2100e6)).all():
-        texts = cells.unique().cast(pa.int64(), safe=False).cast(pa.string()).to_pylist()
-        if all(_parse_date(text) is not None for text in texts):
-            raise InvalidInputError(
-                f"time column {quote_text(name)} has numbers such as {texts[0]}, which may be "
-                "YYYYMMDDHH or seconds since 1970; write them like 2024-01-31T23"
-            )
-    return seconds
-
-
-def _divide_by_units(numbers: NDArray[Any]) -> Seconds:
-    """Integers are divided exactly, because float64 would round nanoseconds up."""
-    divisors = np.array(list(UNITS_PER_SECOND.values()))
-    indices = (MIN_EPOCH_SECONDS * divisors[1:]).searchsorted(numbers, "right")
-    with np.errstate(invalid="ignore"):
-        return np.where(numbers >= MIN_EPOCH_SECONDS, numbers // divisors[indices], np.nan)
-
-
-def _parse_texts(cells: Any, cell_column: str | None = None) -> Seconds:
-    """Ten digits are seconds in a cell_column, and elsewhere YYYYMMDDHH if that is valid."""
-
-    def parse_text(text: str) -> float:
-        is_epoch = cell_column and len(text) == 10 and text.isdigit()
-        if not is_epoch and (seconds := _parse_date(text)) is not None:
-            return seconds
-        return _divide_by_units(np.array([float(text)]))[0] if FLOAT.fullmatch(text) else np.nan
-
+def _parse_texts(cells: Any, is_partition: bool) -> Seconds:
     encoded = cells.fill_null("").dictionary_encode()
-    distinct = np.array(list(map(parse_text, encoded.dictionary.to_pylist())), np.float64)
-    return np.asarray(distinct[encoded.indices.to_numpy()])
-
-
-def _parse_date(text: str) -> int | None:
-    if not (match := DATE_AND_TIME.fullmatch(text)) or (text.isdigit() and len(text) % 2):
-        return None
-    *date, hour, _, minute, second, zone = match.groups("")
-    year, month, day = filter(None, date)
-    clock = f"{hour:0>2}:{minute:0>2}:{min(second, '59'):0>2}{zone.removeprefix('UTC')}"
-    try:
-        instant = datetime.fromisoformat(f"{year}-{month:0>2}-{day:0>2}T{clock}")
-    except ValueError:
-        return None
-    return None if clock >= "24" else count_nanoseconds(instant) // 10**9
+    texts, indices = encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
+    numbers = np.array([float(text) if FLOAT.fullmatch(text) else 0.0 for text in texts])[indices]
+    seconds = np.array([count_seconds(parse_date(text)) for text in texts])[indices]
+    if numbers.any():
+        seconds = np.where(numbers, convert_time_numbers(numbers, is_partition), seconds)
+    return np.asarray(seconds)
