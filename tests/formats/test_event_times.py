@@ -286,7 +286,10 @@ def test_compact_time_without_the_zero_of_its_hour_is_no_epoch(tmp_path):
 
 def test_few_epochs_of_wrong_clocks_stay_valid(tmp_path):
     cells = [SECONDS] * 4 + [315_532_800, 2_024_013_103, 2**32 - 1]
-    assert read_times(write_table(tmp_path / "a.csv", ts=cells), time_resolution="1s") == cells
+    path = write_table(tmp_path / "a.csv", ts=cells)
+    assert read_times(path, time_resolution="1s") == cells
+    path.write_text(path.read_text().rstrip())  # An unterminated line is a batch of its own.
+    assert read_times(path, time_resolution="1s") == cells
 
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])
@@ -295,16 +298,30 @@ def test_file_that_stores_its_hour_partition_has_the_directory_s_time(tmp_path, 
     assert read_times(path, "hour") == [HOUR] * 2
 
 
-@pytest.mark.parametrize("time_column", [None, "dt"])
-def test_stored_columns_are_not_completed_again(tmp_path, time_column):
+@pytest.mark.parametrize(
+    ("time_column", "hour"), [(None, "hour"), ("dt,", "hour"), ("dt", "a_hour")]
+)
+def test_stored_columns_are_not_completed_again(tmp_path, time_column, hour):
     """The file keeps its features and its digest, whichever rules have chosen the columns."""
-    path = write_table(tmp_path / "dt=2024-01-31" / "hour=3" / "a.csv")
+    path = write_table(tmp_path / "dt=2024-01-31" / f"{hour}=3" / "a.csv")
     first = open_source(path, ReadOptions(time_column="dt,"))
     options = ReadOptions(time_column=time_column, dataset_specification=first.specification)
     later = open_source(path, options)
     assert later.specification == first.specification
-    assert later.row_parameters == {"dt": "2024-01-31", "hour": "3"}
-    assert later.specification.hashing.categorical_columns == ("hour", "site")
+    assert later.row_parameters == {"dt": "2024-01-31", hour: "3"}
+    assert later.specification.hashing.categorical_columns == (hour, "site")
+
+
+def test_dataset_whose_times_omit_the_hour_directory_is_refused(tmp_path):
+    def read_again(directory):
+        path = write_table(tmp_path / directory / "a.csv")
+        stored = open_source(path, ReadOptions(time_column="dt,")).specification
+        return read_times(path, "dt", dataset_specification=stored)
+
+    assert read_again("dt=2024-01-31T03/hour=3") == [HOUR] * 2
+    assert read_again("dt=2024-01-31T00/hour=0") == [DAY] * 2
+    with pytest.raises(InvalidInputError, match="omits the directory 'hour=3'"):
+        read_again("dt=2024-01-31 00%3A00%3A00/hour=3")
 
 
 def test_hour_of_a_time_is_a_feature_if_it_is_listed(tmp_path):

@@ -169,7 +169,9 @@ class TableSource(Source):
             columns, self.specification, labels, weights, class_labels, has_decimal_comma
         )
         if event_time := self.specification.event_time:
-            times = convert_times(columns, event_time, self.request, self.row_parameters, weights)
+            times = convert_times(
+                columns, event_time, self.request, self.row_parameters, weights, self.sample_texts
+            )
             rows = dataclasses.replace(rows, times=times)
         rows = add_extra_columns(rows, columns, self.specification, weights, has_decimal_comma)
         group_type = types.get(self._group_column or "")

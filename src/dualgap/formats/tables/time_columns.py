@@ -48,11 +48,14 @@ def resolve_event_time(schema: TableSchema, request: ReadRequest) -> EventTime |
     else:
         duration = options.time_resolution or DEFAULT_TIME_RESOLUTION
         resolution = parse_duration("--time-resolution", duration)
+    partitions, needs_hour = list_partition_samples(request), resolution % SECONDS_PER_DAY != 0
     if len(references) == 1 and stored and names[0] in stored.columns:
         names = [schema.find_column(name, "--time-column") for name in stored.columns]
-    elif len(references) == 1 and names[0] in (partitions := list_partition_samples(request)):
+        if needs_hour and options.time_column and not request.lake_file:
+            _refuse_unstored_hour(partitions, names)
+    elif len(references) == 1 and names[0] in partitions:
         names = _list_time_partitions(partitions, names[0])
-        if resolution % SECONDS_PER_DAY:
+        if needs_hour:
             _refuse_omitted_clock(partitions, names)
     if repeated := [name for name in names if schema.names.count(name) > 1]:
         raise InvalidInputError(f"the time column {format_names(repeated)} occurs more than once")
@@ -148,4 +151,20 @@ def _refuse_omitted_clock(partitions: Mapping[str, str], names: list[str]) -> No
                 f"the partition {quote_text(f'{name}={text}')} may have the rows' hour; pass "
                 f"--time-column {listed},{name} if it has, and else --time-column {listed}, "
                 "with the last comma"
+            )
+
+
+def _refuse_unstored_hour(partitions: Mapping[str, str], names: list[str]) -> None:
+    """The option would select a directory such as hour=03, but the dataset has only the date."""
+    parts = [_parse_partition(name, partitions.get(name, "")) for name in names]
+    if any(not part or any(part.fields.values[max(0, HOUR - part.first_unit) :]) for part in parts):
+        return
+    for name in partitions.keys() - set(names):
+        part = parse_part(name, partitions[name]) if split_name(name) == (HOUR, ()) else None
+        if part and part.first_unit == HOUR and any(part.fields.values):
+            listed = ",".join(names)
+            raise InvalidInputError(
+                f"the dataset's time column {quote_text(listed)} omits the directory "
+                f"{quote_text(f'{name}={partitions[name]}')}, so its rows are at midnight; import "
+                f"into a new dataset, or keep that by --time-column {listed}, with the last comma"
             )

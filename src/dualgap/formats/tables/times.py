@@ -1,7 +1,8 @@
 """Converts the columns of --time-column to intervals, as docs/input.md defines."""
 
 import contextlib
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.formats.source import ReadRequest
-from dualgap.formats.tables.arrow_types import decode_cells, normalize_name
+from dualgap.formats.tables.arrow_types import TEXT_TYPES, decode_cells, normalize_name
 from dualgap.formats.tables.cells import convert_text
 from dualgap.formats.tables.time_columns import list_partition_samples
 from dualgap.formats.tables.time_parts import assemble_time, split_datetime
@@ -39,8 +40,13 @@ def convert_times(
     request: ReadRequest,
     constant_names: Collection[str],
     weights: NDArray[np.float64] | None,
+    sample_texts: Callable[[str], Sequence[str]] = lambda name: (),
 ) -> NDArray[np.int64]:
-    """Return Rows.times, without the rows of weight 0. Directories have the constant_names."""
+    """Return Rows.times, without the rows of weight 0. Directories have the constant_names.
+
+    sample_texts returns a column's first cells. A batch may be only the file's last line, which
+    cannot tell a wrong clock from another encoding of the column.
+    """
     names, row_count = event_time.columns, len(next(iter(columns.values())))
     texts = {normalize_name(key): text for key, text in request.find_partition_values().items()}
     partition_names = list_partition_samples(request).keys()
@@ -55,7 +61,12 @@ def convert_times(
         # A file that precedes a table's partitioning by the hour may have only the date.
         seconds = _assemble_times(parts, names, partition_names - texts.keys())
     else:
-        seconds = _convert_cells(parts[0], names[0], names[0] in partition_names)
+        convert = partial(_convert_cells, name=names[0], is_partition=names[0] in partition_names)
+        seconds = convert(parts[0])
+        if not is_constant and _has_invalid_epoch(parts[0], seconds, names[0]):
+            sample = pa.array(sample_texts(names[0]), pa.string())
+            cells = pa.concat_arrays([sample, convert_text(parts[0], names[0])])
+            seconds = convert(cells)[len(sample) :]
     if not (is_valid := (seconds >= MIN_SECONDS) & (seconds <= MAX_SECONDS)).all():
         row = int(is_valid.argmin())
         cause = _describe_invalid_row([cells[row : row + 1] for cells in parts], names)
@@ -73,6 +84,17 @@ def _decode_part(cells: Any, name: str) -> Any:
     return cells
 
 
+def _has_invalid_epoch(cells: Any, seconds: Seconds, name: str) -> bool:
+    rows = np.flatnonzero(np.isnan(seconds))[:1]
+    if not (len(rows) and cells.type in TEXT_TYPES):
+        return False
+    return _is_epoch(convert_text(cells, name)[rows[0]].as_py() or "")
+
+
+def _is_epoch(text: str) -> bool:
+    return bool(FLOAT.fullmatch(text)) and float(text) >= MIN_EPOCH_SECONDS
+
+
 def _describe_invalid_row(parts: Sequence[Any], names: Sequence[str]) -> str:
     if len(parts) > 1:
         values = [_encode_part(*item)[0][0] for item in zip(parts, names, strict=True)]
@@ -84,7 +106,7 @@ def _describe_invalid_row(parts: Sequence[Any], names: Sequence[str]) -> str:
     cells = parts[0].view(pa.int64()) if pa.types.is_timestamp(parts[0].type) else parts[0]
     if not (text := convert_text(cells, names[0])[0].as_py()):
         return "no value"
-    if not (FLOAT.fullmatch(text) and float(text) >= MIN_EPOCH_SECONDS):
+    if not _is_epoch(text):
         return (
             f"{quote_text(text)}; expected a date, a timestamp such as 2024-01-31T23:59:00Z, or "
             "seconds or milliseconds since 1970"

@@ -1,0 +1,33 @@
+# Times from named parts
+
+## Problem
+
+0.4.0 joined the values of a time's columns with hyphens, and parsed the text with one pattern whose separators were optional. A skipped or reordered part moved the others to the wrong unit,
+and the pattern backtracked into digits. `--window` then deleted real rows, with exit status 0. See [parts](bugs/bug-time-parts-joined-by-position.md), [digits](bugs/bug-time-digits-split-by-guess.md) and [lake tables](bugs/bug-lake-partition-times.md).
+
+## Decision
+
+`time_values.py` parses one whole time. `time_parts.py` turns each part into fields of known units and merges them; a gap or a disagreement is an error.
+`time_columns.py` chooses the partition columns, and `times.py` applies all of it to each distinct value. Directories, lake partitions and cells take the same path.
+
+| Choice | Rejected |
+|---|---|
+| The units come from the names, at every read. No stored format changes | Storing the units: datasets of 0.4.0 would need the rule for names anyway |
+| The first import fixes the columns | Completing each file again. New names such as `min` would change the features and digests of stored files, so they would be imported twice |
+| A stated Hive column whose dataset omits a nonzero `hour` directory is refused | Continuing at midnight, which discards rows each day. A lake table does continue, because it looks the same after a change of its partitioning |
+| All files of a table are completed from one sample of every partition column | The columns that all files share: one old file would make an hourly table daily |
+| `hour` joins a timestamp whether or not that is midnight | Deciding by the value, which gives the files of hours 0 and 1 different columns |
+| `m` and `mm` have no unit | They are months in some layouts and minutes in others |
+| `dt,` is a list of one, which is not completed | An option. Each refusal of a doubtful hour needed a way to say no |
+| An epoch outside 1991 to 2049 is invalid only if most cells are doubtful | Refusing each: one device with a wrong clock would stop an hourly import. A comparison with the present would make rows depend on a clock |
+
+.NET ticks read as 1990, `YYMMDDHHMMSS` as 1978, and `YYMMDDHHMM` as 2052, which gave those bounds. `DDMMYYYYHHMMSS` of the first two days of a month still passes as milliseconds, as does `YYMMDDHHMM` before April 2025 as seconds.
+
+## Wrong guesses
+
+- The majority was first that of a batch. A file's last line without a line end is a batch of its own, so one wrong clock there refused the file. The file's first cells now count too.
+- A comparison with 0.4.0 on 1,255 spellings and layouts showed that the first version gave `hour` to `load_date` in `dt=D/hour=H/load_date=L`, and completed an epoch directory by `dt`.
+
+## Cost
+
+COST
