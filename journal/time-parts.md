@@ -26,6 +26,7 @@ and the pattern backtracked into digits. `--window` then deleted real rows, with
 ## Wrong guesses
 
 - The majority was first that of a batch. A file's last line without a line end is a batch of its own, so one wrong clock there refused the file. The file's first cells now count too.
+- The bound of 2049 refused a later file of two rows from a wrong clock, which the window is meant to ignore. After the first import, which shows the encoding, the bound is 2286, where epochs gain a digit.
 - A comparison with 0.4.0 on 1,255 spellings and layouts showed that the first version gave `hour` to `load_date` in `dt=D/hour=H/load_date=L`, and completed an epoch directory by `dt`.
 
 ## Cost

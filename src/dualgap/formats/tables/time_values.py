@@ -17,6 +17,8 @@ MIN_EPOCH_SECONDS = 1e8
 # Other encodings fall outside: .NET ticks in 1990, YYMMDDHHMM after 2050, YYMMDDHHMMSS in 1978.
 PLAUSIBLE_YEARS = 1991, 2050
 PLAUSIBLE_SECONDS = [datetime(year, 1, 1, tzinfo=UTC).timestamp() for year in PLAUSIBLE_YEARS]
+# Once a dataset has shown the encoding, a file may come from a wrong clock, up to the year 2286.
+MAX_LATER_EPOCH_SECONDS = 1e10
 # A number that starts with 19 or 20 is a date, unless it may be an epoch of the 2030s.
 COMPACT_DIGIT_COUNTS, EPOCH_DIGIT_COUNTS = (8, 12, 14, 17, 20, 23), (10, 13, 16, 19)
 MIN_AMBIGUOUS_SECONDS = 1_900_000_000
@@ -82,7 +84,9 @@ def count_seconds(fields: TimeFields | None) -> float:
         return np.nan
 
 
-def convert_time_numbers(numbers: NDArray[Any], is_partition: bool) -> Seconds:
+def convert_time_numbers(
+    numbers: NDArray[Any], is_partition: bool, is_first_import: bool = True
+) -> Seconds:
     """A number is a compact date or an epoch. YYYYMMDDHH is a date only as a partition value.
 
     A few implausible or ambiguous epochs are from wrong clocks, and the window ignores them. If
@@ -91,7 +95,8 @@ def convert_time_numbers(numbers: NDArray[Any], is_partition: bool) -> Seconds:
     seconds = _divide_by_units(numbers)
     if ((seconds >= PLAUSIBLE_SECONDS[0]) & (seconds < MIN_AMBIGUOUS_SECONDS)).all():
         return seconds
-    is_doubtful = (seconds < PLAUSIBLE_SECONDS[0]) | (seconds >= PLAUSIBLE_SECONDS[1])
+    max_seconds = PLAUSIBLE_SECONDS[1] if is_first_import else MAX_LATER_EPOCH_SECONDS
+    is_doubtful = (seconds < PLAUSIBLE_SECONDS[0]) | (seconds >= max_seconds)
     date_count = 0
     bounds = YEAR_BOUNDS.searchsorted(numbers, "right")
     for bound in np.flatnonzero(np.bincount(bounds)[1::2]).tolist():

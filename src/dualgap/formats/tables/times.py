@@ -31,6 +31,8 @@ from dualgap.formats.text import quote_text
 from dualgap.schema.column_types import FLOAT
 from dualgap.schema.specification import EventTime
 
+NumberConverter = Callable[[NDArray[Any]], Seconds]
+
 MIN_SECONDS, MAX_SECONDS = -62_135_596_800, 253_402_300_799  # The years 1 to 9999.
 
 
@@ -61,12 +63,16 @@ def convert_times(
         # A file that precedes a table's partitioning by the hour may have only the date.
         seconds = _assemble_times(parts, names, partition_names - texts.keys())
     else:
-        convert = partial(_convert_cells, name=names[0], is_partition=names[0] in partition_names)
-        seconds = convert(parts[0])
+        convert_numbers = partial(
+            convert_time_numbers,
+            is_partition=names[0] in partition_names,
+            is_first_import=not request.known_specification.event_time,
+        )
+        seconds = _convert_cells(parts[0], names[0], convert_numbers)
         if not is_constant and _has_invalid_epoch(parts[0], seconds, names[0]):
             sample = pa.array(sample_texts(names[0]), pa.string())
             cells = pa.concat_arrays([sample, convert_text(parts[0], names[0])])
-            seconds = convert(cells)[len(sample) :]
+            seconds = _convert_cells(cells, names[0], convert_numbers)[len(sample) :]
     if not (is_valid := (seconds >= MIN_SECONDS) & (seconds <= MAX_SECONDS)).all():
         row = int(is_valid.argmin())
         cause = _describe_invalid_row([cells[row : row + 1] for cells in parts], names)
@@ -166,7 +172,7 @@ def _require_fixed_width(values: Sequence[Any], name: str) -> None:
 def _encode_part(cells: Any, name: str) -> tuple[list[Any], NDArray[Any]]:
     """Return the distinct texts or TimeFields, and the index of each cell among them."""
     if pa.types.is_timestamp(cells.type):
-        seconds = _convert_cells(cells, name, False)
+        seconds = _convert_timestamps(cells)
         is_invalid = ~((seconds > MIN_SECONDS) & (seconds < MAX_SECONDS))
         counts = pa.array(np.nan_to_num(seconds).astype(np.int64), mask=is_invalid)
         cells = counts.view(pa.timestamp("s", cells.type.tz))
@@ -187,13 +193,17 @@ def _strip_fractions(cells: Any) -> Any:
     return pc.replace_substring_regex(cells, r"(:\d\d)[.,]\d+", r"\1")
 
 
-def _convert_cells(cells: Any, name: str, is_partition: bool) -> Seconds:
+def _convert_timestamps(cells: Any) -> Seconds:
+    counts = cells.view(pa.int64()).fill_null(0).to_numpy()
+    seconds = (counts // UNITS_PER_SECOND[cells.type.unit]).astype(np.float64)
+    return np.where(cells.is_null().to_numpy(zero_copy_only=False), np.nan, seconds)
+
+
+def _convert_cells(cells: Any, name: str, convert_numbers: NumberConverter) -> Seconds:
     if pa.types.is_date(cells.type):
         cells = cells.cast(pa.timestamp("s"), safe=False)
     if pa.types.is_timestamp(cells.type):
-        counts = cells.view(pa.int64()).fill_null(0).to_numpy()
-        seconds = (counts // UNITS_PER_SECOND[cells.type.unit]).astype(np.float64)
-        return np.where(cells.is_null().to_numpy(zero_copy_only=False), np.nan, seconds)
+        return _convert_timestamps(cells)
     if not (pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type)):
         cells = convert_text(cells, name)
     is_text = cells.type == pa.string()
@@ -202,16 +212,16 @@ def _convert_cells(cells: Any, name: str, is_partition: bool) -> Seconds:
         with contextlib.suppress(pa.ArrowInvalid):
             cells[:1].cast(cell_type)  # A failing cast is slow for every cell.
             if cell_type in timestamp_types:
-                return _convert_cells(cells.cast(cell_type), name, is_partition)
-            return convert_time_numbers(cells.cast(cell_type).fill_null(0).to_numpy(), is_partition)
-    return _parse_texts(_strip_fractions(cells.cast(pa.string())), is_partition)
+                return _convert_timestamps(cells.cast(cell_type))
+            return convert_numbers(cells.cast(cell_type).fill_null(0).to_numpy())
+    return _parse_texts(_strip_fractions(cells.cast(pa.string())), convert_numbers)
 
 
-def _parse_texts(cells: Any, is_partition: bool) -> Seconds:
+def _parse_texts(cells: Any, convert_numbers: NumberConverter) -> Seconds:
     encoded = cells.fill_null("").dictionary_encode()
     texts, indices = encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
     numbers = np.array([float(text) if FLOAT.fullmatch(text) else 0.0 for text in texts])[indices]
     seconds = np.array([count_seconds(parse_date(text)) for text in texts])[indices]
     if numbers.any():
-        seconds = np.where(numbers, convert_time_numbers(numbers, is_partition), seconds)
+        seconds = np.where(numbers, convert_numbers(numbers), seconds)
     return np.asarray(seconds)
