@@ -31,4 +31,13 @@ and the pattern backtracked into digits. `--window` then deleted real rows, with
 
 ## Cost
 
-COST
+Seconds for `dualgap import` of 2,000,000 rows with 10 features and one day of times, on 3 cores of a shared machine. The versions alternated.
+
+| Time column | Before | After |
+|---|---|---|
+| Milliseconds, Parquet | 2.71, 2.58, 2.32 | 2.40, 2.60, 2.39 |
+| Milliseconds, CSV | 2.25, 2.40, 2.25 | 2.42, 2.43, 2.30 |
+| A date and an hour | 2.51, 2.62, 2.62 | 2.30, 2.30, 2.21 |
+| A date and a clock, 86,400 distinct | 3.11, 3.01, 3.18 | 3.54, 3.53, 3.80 |
+
+The last is 17% slower, because each distinct combination is assembled in Python.
