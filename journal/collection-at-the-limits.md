@@ -44,6 +44,16 @@ the latest or the newest certified. They keep their weights, and lose their audi
 
 On 5e5 generated rows with 20 nonzeros, a link of a chain of duals took 0.4 to 0.8 bytes per row, and a full chain of 12 links 7.6. With three replicas, a model's newest version alone can therefore take 23 bytes per row.
 
+## Checks
+
+| On real processes, with tmpfs disks | SQLite | etcd, 3 servers |
+|---|---|---|
+| 0.4.0 fills its reserve with roots. Time from the start of this release to a committed deletion | 4.0 s | 5.7 s |
+| Another program leaves 0 bytes. Time of `dataset delete` | 1.5 s | 4.4 s |
+| Five certified versions fill the servers. Time of the next job, whose audit passes | 57 s | 57 s |
+
+Each is one run on a loaded machine. The simulator passed 1,480 seeds with `full_disks`, of which 400 had one replica, and 600 others.
+
 ## Rejected
 
 | Option | Why |
