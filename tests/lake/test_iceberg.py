@@ -19,6 +19,7 @@ from dualgap.errors import InvalidInputError
 from tests.lake.support import (
     START_TIME,
     add_delete_file,
+    add_file_entry,
     create_iceberg_table,
     create_rows,
     get_metadata_path,
@@ -147,6 +148,50 @@ def test_partition_value_has_its_columns_type(mirror_table, tmp_path, value):
         update.add_identity("part")
     table.append(rows)
     mirror_table(table)
+
+
+@pytest.mark.parametrize(
+    ("source", "absent", "values"),
+    [
+        ("geo.country", "geo.country", ["de", None]),
+        ("geo.country", "geo", ["de", "fr"]),
+        ("geo.country", None, ["de", "fr"]),
+        ("geo.day", "geo.day", [date(2026, 1, 2), date(2026, 1, 3)]),
+        ("key", "key", [uuid.UUID(int=5), uuid.UUID(int=6)]),
+    ],
+    ids=repr,
+)
+def test_identity_value_fills_a_field_that_the_file_lacks(
+    shared_client, unique_name, tmp_path, source, absent, values
+):
+    geo_type = pa.struct({"country": pa.string(), "day": pa.date32(), "city": pa.string()})
+    schema = pa.schema({"label": pa.int64(), "geo": geo_type, "key": pa.uuid()})
+    table = create_iceberg_table(tmp_path, schema)
+    with table.update_spec() as update:
+        update.add_identity(source)
+    stored_schema = table.schema().select(
+        *{"label", "geo.country", "geo.day", "geo.city", "key"}.difference(
+            [absent, *(f"{absent}.{name}" for name in geo_type.names)]
+        )
+    )
+    expected_rows = []
+    for index, value in enumerate(values):
+        row = {"label": index, "geo": {"city": None if absent == "geo" else "x"}}
+        cell = value.bytes if source == "key" else value
+        (row if source == "key" else row["geo"])[source.rpartition(".")[2]] = cell
+        expected_rows.append(row)
+        path = tmp_path / f"{index}.parquet"
+        pq.write_table(pa.Table.from_pylist([row], stored_schema.as_arrow()), path)
+        stated_value = (value - date(1970, 1, 1)).days if source == "geo.day" else cell
+        add_file_entry(table, str(path), (stated_value,))
+    shared_client.import_table(unique_name, table)
+    require_rows(shared_client, unique_name, pa.Table.from_pylist(expected_rows, schema))
+
+
+def test_position_beyond_the_file_is_refused(require_refusal, table):
+    table.append(create_rows(0))
+    add_delete_file(table, {list_data_paths(table)[0]: [1, 60]})
+    require_refusal("deletes the positions 1 to 60, but the file has 60 rows")
 
 
 def test_file_without_field_ids_is_read_by_the_name_mapping(mirror_table, table, tmp_path):

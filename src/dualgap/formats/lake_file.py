@@ -40,6 +40,7 @@ class LakeParquetFile(RetryingParquetFile):
                 f"{data_file.byte_count}"
             )
         self._deletes, self._constants = data_file.deletes, data_file.decode_partition_values()
+        self._absent_values = data_file.decode_absent_values()
         self._schema = pa.ipc.read_schema(pa.py_buffer(lake_file.schema.content))
         self._stored_schema = super().schema_arrow
         self._stored_fields = {
@@ -92,6 +93,11 @@ class LakeParquetFile(RetryingParquetFile):
         counts = [self.metadata.row_group(index).num_rows for index in range(indices[-1] + 1)]
         start, stop = sum(counts[: indices[0]]), sum(counts)
         positions, mask = read_deleted_positions(self._deletes), np.ones(stop - start, bool)
+        if len(positions) and not 0 <= positions[0] <= positions[-1] < self.metadata.num_rows:
+            raise InvalidInputError(
+                f"the table's log deletes the positions {positions[0]} to {positions[-1]}, but the "
+                f"file has {self.metadata.num_rows} rows"
+            )
         mask[positions[slice(*positions.searchsorted([start, stop]))] - start] = False
         return mask
 
@@ -99,19 +105,16 @@ class LakeParquetFile(RetryingParquetFile):
         def project_column(field: Any) -> Any:
             if stored := self._stored_fields.get(field.name):
                 return self._project_cells(combine_chunks(table[stored.name]), field.type)
-            if (value := self._constants.get(field.name)) is None:
-                return pa.nulls(len(table), field.type)
-            if pa.types.is_time(field.type):  # Arrow cannot cast text to it.
-                value = time.fromisoformat(value)
-            cells = pa.array([value], None if isinstance(value, str) else field.type)
-            return pa.repeat(cells.cast(field.type)[0], len(table))
+            if field.name in self._constants:
+                return _repeat_value(self._constants[field.name], field.type, len(table))
+            return self._create_absent_cells(field, len(table))
 
         return pa.table({name: project_column(self._schema.field(name)) for name in names})
 
     def _project_cells(self, cells: Any, cell_type: Any) -> Any:
         if pa.types.is_struct(cell_type) and pa.types.is_struct(cells.type):
             children = [
-                pa.nulls(len(cells), field.type)
+                self._create_absent_cells(field, len(cells))
                 if index is None
                 else self._project_cells(cells.field(index), field.type)
                 for field, index in self._match_fields(cell_type, cells.type)
@@ -128,6 +131,21 @@ class LakeParquetFile(RetryingParquetFile):
         is_uuid = isinstance(cell_type, pa.UuidType) != isinstance(cells.type, pa.UuidType)
         is_equivalent = _get_column_type(cells.type) == _get_column_type(cell_type) is not None
         return cells if is_equivalent and not is_uuid else cells.cast(cell_type)
+
+    def _create_absent_cells(self, field: Any, row_count: int) -> Any:
+        """A field that the file lacks has its identity partition value, and is otherwise null."""
+        if pa.types.is_struct(field.type) and any(self._list_absent_leaves(field)):
+            children = [self._create_absent_cells(child, row_count) for child in field.type]
+            return pa.StructArray.from_arrays(children, field.type.names)
+        return _repeat_value(self._absent_values.get(_get_id(field) or 0), field.type, row_count)
+
+    def _list_absent_leaves(self, field: Any) -> Iterator[tuple[str, ...]]:
+        """Like _list_leaves, for the partition values in a field that the file lacks."""
+        if pa.types.is_struct(field.type):
+            for child in field.type:
+                yield from ((field.name, "", *leaf) for leaf in self._list_absent_leaves(child))
+        elif self._absent_values.get(_get_id(field) or 0) is not None:
+            yield field.name, "", _get_column_type(field.type) or ""
 
     def _match_fields(self, fields: Any, stored_fields: Any) -> list[tuple[Any, int | None]]:
         """Return each of the table's fields with its index among the file's, if it has one."""
@@ -149,7 +167,9 @@ class LakeParquetFile(RetryingParquetFile):
     def _list_leaves(self, fields: Any, stored_fields: Any) -> Iterator[tuple[str, ...]]:
         """Yield the table's and the file's name at each level of a column, and then its type."""
         for field, index in self._match_fields(fields, stored_fields):
-            if index is not None:
+            if index is None:
+                yield from self._list_absent_leaves(field)
+            else:
                 stored = stored_fields[index]
                 cell_type, stored_type = field.type, stored.type
                 while get_container(cell_type) and get_container(stored_type):
@@ -159,6 +179,15 @@ class LakeParquetFile(RetryingParquetFile):
                         yield field.name, stored.name, *leaf
                 else:
                     yield field.name, stored.name, _get_column_type(cell_type) or ""
+
+
+def _repeat_value(value: Any, cell_type: Any, row_count: int) -> Any:
+    if value is None:
+        return pa.nulls(row_count, cell_type)
+    if pa.types.is_time(cell_type):  # Arrow cannot cast text to it.
+        value = time.fromisoformat(value)
+    cells = pa.array([value], None if isinstance(value, str) else cell_type)
+    return pa.repeat(cells.cast(cell_type)[0], row_count)
 
 
 def _get_id(field: Any) -> int | None:

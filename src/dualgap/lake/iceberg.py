@@ -45,34 +45,35 @@ def list_snapshot(path: Location, snapshot_id: int | None, root: Location | None
     snapshot, schema = _select_snapshot(metadata, snapshot_id)
     if names_file:
         directory = _locate_table(path.resolve(), metadata.location, snapshot.manifest_list, root)
-    if names := [item.name for item in index_by_id(schema).values() if _has_default(item)]:
+    fields_by_id = index_by_id(schema)
+    if names := [item.name for item in fields_by_id.values() if _has_default(item)]:
         raise create_feature_error(f"initial default values (in the columns {', '.join(names)})")
     if snapshot.summary and snapshot.summary.get("total-data-files") == "0":
         raise InvalidInputError(f"snapshot {snapshot.snapshot_id} has no rows")
     files, table_id = TableFiles(directory, metadata.location), _get_table_id(metadata)
     arrow_schema = schema_to_pyarrow(schema)
     columns = {
-        field.field_id: arrow_field
-        for field, arrow_field in zip(schema.fields, arrow_schema, strict=True)
-        if field.field_type != UUIDType()  # Every writer stores it in the data file too.
+        field.field_id: field.name for field in schema.fields if field.field_type != UUIDType()
     }
+    value_types = {key: schema_to_pyarrow(item.field_type) for key, item in fields_by_id.items()}
     specifications = metadata.specs()
     mapped_names = _list_mapped_names(metadata.name_mapping() or ())
 
     def convert_entry(entry: Entry, deletes: Deletes) -> DataFile:
         file, fields = entry.file, enumerate(specifications[entry.specification_id].fields)
         values = {
-            column.name: pa.scalar(file.partition[index], column.type).as_py()
+            field.source_id: _convert_value(file.partition[index], value_types[field.source_id])
             for index, field in fields
-            if field.transform == IdentityTransform() and (column := columns.get(field.source_id))
+            if field.transform == IdentityTransform() and field.source_id in value_types
         }
         delete_paths = [delete_entry.file.file_path for delete_entry, _ in deletes]
         return create_data_file(
             files.format_name(file.file_path),
             file.file_size_in_bytes,
             (table_id, file.file_path, file.record_count, delete_paths),
-            values,
+            {columns[key]: value for key, value in values.items() if key in columns},
             tuple(item for _, item in deletes),
+            {key: value for key, value in values.items() if key not in columns},
         )
 
     return TableListing(
@@ -115,6 +116,11 @@ def _get_table_id(metadata: Any) -> str:
     if "table_uuid" in metadata.model_fields_set:
         return str(metadata.table_uuid)
     return str(uuid.uuid5(uuid.NAMESPACE_URL, metadata.location.rstrip("/")))
+
+
+def _convert_value(value: Any, value_type: Any) -> Any:
+    converted = pa.scalar(value, value_type).as_py()
+    return converted.bytes if isinstance(converted, uuid.UUID) else converted
 
 
 def _has_default(field: Any) -> bool:

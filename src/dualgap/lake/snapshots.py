@@ -48,11 +48,11 @@ class LakeSchema(msgspec.Struct, frozen=True):
 class DeleteFile(msgspec.Struct, frozen=True):
     """A source of the deleted positions of one data file.
 
-    Iceberg's "parquet" and "puffin" files have those of many, and data_path selects them. A
-    "vector" of Delta Lake is at offset in a file, or if name is empty is inline_vector.
+    Iceberg's "parquet" files have those of many, and data_path selects them. A "vector" is at
+    offset in a file, or if name is empty is inline_vector.
     """
 
-    kind: Literal["parquet", "puffin", "vector"]
+    kind: Literal["parquet", "vector"]
     name: str
     data_path: str = ""
     offset: int = 0
@@ -62,7 +62,8 @@ class DeleteFile(msgspec.Struct, frozen=True):
 class DataFile(msgspec.Struct, frozen=True):
     """key hashes what decides its rows apart from the schema, wherever the table is mounted.
 
-    partition_values is a MessagePack map of column names to values.
+    partition_values is a MessagePack map of column names to values. absent_values is one of
+    field ids to the values of other partition fields, which apply if the file lacks the field.
     """
 
     name: str
@@ -70,6 +71,10 @@ class DataFile(msgspec.Struct, frozen=True):
     key: str
     partition_values: bytes
     deletes: tuple[DeleteFile, ...]
+    absent_values: bytes = b""
+
+    def decode_absent_values(self) -> dict[int, Any]:
+        return msgspec.msgpack.decode(self.absent_values) if self.absent_values else {}
 
     def decode_partition_values(self) -> dict[str, Any]:
         """Dates, times, decimals and timestamps without a zone are text."""
@@ -120,11 +125,13 @@ def create_data_file(
     log_entry: object,
     partition_values: Mapping[str, Any],
     deletes: tuple[DeleteFile, ...],
+    absent_values: Mapping[int, Any] | None = None,
 ) -> DataFile:
     """log_entry identifies the table, the file and its deletes, as the log states them."""
     values = msgspec.msgpack.encode(partition_values)
-    key = xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode([log_entry, byte_count, values]))
-    return DataFile(name, byte_count, key, values, deletes)
+    absent = msgspec.msgpack.encode(absent_values) if absent_values else b""
+    content = msgspec.msgpack.encode([log_entry, byte_count, values + absent])
+    return DataFile(name, byte_count, xxhash.xxh3_128_hexdigest(content), values, deletes, absent)
 
 
 def create_feature_error(feature: str) -> InvalidInputError:
