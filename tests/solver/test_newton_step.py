@@ -139,11 +139,11 @@ def test_lasso_needs_the_newton_step_for_its_rounds(monkeypatch):
 
 
 @pytest.mark.parametrize("is_large", [False, True])
-def test_large_warm_start_has_no_peak_of_the_hessian_fraction(monkeypatch, is_large):
+def test_warm_start_has_no_peak_of_the_hessian_fraction(monkeypatch, is_large):
     data = create_data("logistic")
     previous = Job(data, "logistic", l2=0.001)
     list(previous.run_rounds(2))
     monkeypatch.setattr(Problem, "is_large", is_large)
     job = Job(data, "logistic", l2=0.001, previous=previous)
     _, first, *later = (item.parameters.proximal.hessian_fraction for item in job.run_rounds(8))
-    assert (max(later) <= first) == is_large
+    assert max(later) <= first

@@ -96,12 +96,9 @@ def check_square_sums(table, space, square_sums, keys):
     expected[list(space.dense_features)] = 0
     assert np.isin(np.flatnonzero(expected), features).all()
     _, locations = space.locate_features(features)
-    for thread_count in (1, 3):
-        is_spread = space.find_spread_features(thread_count)
-        sums = square_sums.shared[:-1].astype(float)
-        special = square_sums.get_special_sums(locations, is_spread)
-        sums[locations.special_indices] = special.features
-        np.testing.assert_allclose(sums, expected[features], 1e-4, 1e-4)
+    sums = square_sums.shared[:-1].astype(float)
+    sums[locations.special_indices] = square_sums.get_special_sums(locations).features
+    np.testing.assert_allclose(sums, expected[features], 1e-4, 1e-4)
     assert square_sums.weight_sum == pytest.approx(row_weights.sum())
 
 

@@ -128,9 +128,8 @@ def choose_hessian_fraction(
         tuning.peak_fraction * (min_error / problem.constant_loss) ** tuning.error_exponent
     )
     peak *= (1 + row / signals.movement) ** tuning.residual_exponent
-    if tuning.has_cycle and problem.is_warm and problem.is_large:
-        # The R that a peak leaves grows with the rows, and the low rho_scale of a warm start turns
-        # it into a larger F (journal/target-size.md).
+    if tuning.has_cycle and problem.is_warm:
+        # The low rho_scale of a warm start turns the R that a peak leaves into a larger F.
         peak = _limit_low_fraction(problem, peak)
     # The first F is that of duals which were derived from the model.
     if step_count == 1:

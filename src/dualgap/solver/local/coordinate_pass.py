@@ -72,7 +72,13 @@ from dualgap.solver.local.chunks import (
 )
 from dualgap.solver.local.decoder import decode_chunk
 from dualgap.solver.local.feature_space import rank_chunk
-from dualgap.solver.local.records import SparseRecords
+from dualgap.solver.local.records import (
+    SparseRecords,
+    is_compact_alias,
+    is_wide_alias,
+    read_compact_alias,
+    read_wide_alias,
+)
 from dualgap.solver.losses.kernels import (
     compute_coordinate_step,
     compute_dual_slack,
@@ -352,18 +358,27 @@ def _sum_row(
         for entry in _list_entries(chunk, SHARED_ENDS, row):
             prevent_unrolling()
             _prefetch_record(records.wide, chunk.shared[entry + distance])
-            sums = _add_entry(sums, records.wide[chunk.shared[entry]], settings, 1.0, common)
+            record = records.wide[chunk.shared[entry]]
+            if is_wide_alias(record):
+                record = state.private[read_wide_alias(record)]
+                sums = _add_entry(sums, record, settings, 1.0, private)
+            else:
+                sums = _add_entry(sums, record, settings, 1.0, common)
     else:
         totals, change = create_zeros(np.float64, 4), 0.0
         for entry in _list_entries(chunk, SHARED_ENDS, row):
             prevent_unrolling()
             _prefetch_record(records.compact, chunk.shared[entry + distance])
-            record = records.compact[chunk.shared[entry]]
-            fields = load_short_fields(record, "weight")
-            totals = totals + fields
-            change = fuse_multiply_add(fields[_SHORT_GAIN], np.float64(record.change), change)
+            short = records.compact[chunk.shared[entry]]
+            if is_compact_alias(short):
+                record = state.private[read_compact_alias(short)]
+                sums = _add_entry(sums, record, settings, 1.0, private)
+            else:
+                fields = load_short_fields(short, "weight")
+                totals = totals + fields
+                change = fuse_multiply_add(fields[_SHORT_GAIN], np.float64(short.change), change)
         change = change * settings.rows.dual_unit + common * totals[_SHORT_SLOPE]
-        sums = totals[_SHORT_WEIGHT], change, totals[_SHORT_GAIN]
+        sums = sums[0] + totals[_SHORT_WEIGHT], sums[1] + change, sums[2] + totals[_SHORT_GAIN]
     if settings.has_thresholds:
         for entry in _list_entries(chunk, PRIVATE_ENDS, row):
             prevent_unrolling()
@@ -373,7 +388,8 @@ def _sum_row(
         sums = sums[0] + own[0], sums[1] + own[1], sums[2] + own[2]
     for entry in _list_entries(chunk, VALUED_ENDS, row):
         prevent_unrolling()
-        number, upcoming = chunk.valued[entry], chunk.valued[entry + distance]
+        number = _resolve_valued_alias(records, chunk.valued[entry])
+        upcoming = chunk.valued[entry + distance]
         _prefetch_record(_select_records(records, state, upcoming), upcoming % SHARED)
         is_slot = upcoming >= SHARED
         limbs = records.slot_sums if is_slot else state.private_sums
@@ -382,6 +398,15 @@ def _sum_row(
         progress = common if number >= SHARED else private
         sums = _add_entry(sums, record, settings, chunk.values[entry], progress)
     return sums
+
+
+@compile_inline_kernel
+def _resolve_valued_alias(records: SparseRecords, number: Any) -> Any:
+    if number >= SHARED:
+        record = records.slot_records[np.uint64(number % SHARED)]
+        if is_wide_alias(record):
+            return read_wide_alias(record)
+    return number
 
 
 @compile_kernel(inline="always")
@@ -421,6 +446,12 @@ def _add_entry(
 
 
 @compile_inline_kernel
+def _update_private_record(record: Any, step: Any, change: Any) -> None:
+    record.offset += record.gain * step
+    record.change += change
+
+
+@compile_inline_kernel
 def _update_records(
     settings: PassSettings,
     chunk: Chunk,
@@ -437,18 +468,25 @@ def _update_records(
         rank = np.int64(chunk.shared[entry])
         if records.is_wide:
             record = records.wide[chunk.shared[entry]]
+            if is_wide_alias(record):
+                _update_private_record(state.private[read_wide_alias(record)], step, integer)
+                continue
             record.offset += record.gain * step
+        else:
+            short = records.compact[chunk.shared[entry]]
+            if is_compact_alias(short):
+                _update_private_record(state.private[read_compact_alias(short)], step, integer)
+                continue
         word = 4 * rank + 1 if records.is_wide else 2 * rank
         add_element(records.words, word, integer, is_cross_thread)
     for group in _list_groups(chunk, row):
         prevent_unrolling()
         for lane in range(PRIVATE_GROUP_SIZE):
             record = state.private[chunk.private[np.uint64(PRIVATE_GROUP_SIZE * group + lane)]]
-            record.offset += record.gain * step
-            record.change += integer
+            _update_private_record(record, step, integer)
     for entry in _list_entries(chunk, VALUED_ENDS, row):
         prevent_unrolling()
-        number, value = chunk.valued[entry], chunk.values[entry]
+        number, value = _resolve_valued_alias(records, chunk.valued[entry]), chunk.values[entry]
         index, is_slot = np.int64(number % SHARED), number >= SHARED
         record = _select_records(records, state, number)[np.uint64(index)]
         record.offset += np.float32(record.gain * (step * value))

@@ -21,7 +21,13 @@ from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers, Reco
 from dualgap.solver.kernels.codecs import decode_indices
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.local.feature_space import FeatureSpace, Locations, ScanWeights, StoreWeights
-from dualgap.solver.local.records import MAX_SINGLE, SparseRecords, create_records, store_record
+from dualgap.solver.local.records import (
+    MAX_SINGLE,
+    SparseRecords,
+    create_records,
+    store_alias,
+    store_record,
+)
 from dualgap.solver.local.shard_features import (
     ListedFeatures,
     ShardFeatures,
@@ -46,6 +52,7 @@ class _OwnSums(NamedTuple):
     shared: Singles
     min_weight: float
     special: RecordSums
+    is_spread: Flags
 
 
 class _ShardValues(NamedTuple):
@@ -214,7 +221,7 @@ class LocalModel:
             problem, self.records.slot_sums[listed.locations.slots].T
         )
         square_sums = own_sums.shared[ranks].clip(own_sums.min_weight).astype(float)
-        square_sums[special] = own_sums.get_special_sums(listed.locations, self._is_spread).features
+        square_sums[special] = own_sums.get_special_sums(listed.locations).features
         sums, totals = np.zeros((2, len(features) // 4)), constants["square_sum"][SHORT_CODE_COUNT:]
         sums[0, listed.indices] = changes * problem.scales.dual_unit
         sums[1, listed.indices] = np.minimum(1.0, square_sums / totals)
@@ -267,8 +274,8 @@ class LocalModel:
     def _set_records(self, values: _ShardValues, locations: Locations) -> bool:
         """Return whether the records hold every weight exactly."""
         sums = self._square_sums
-        special = sums.get_special_sums(locations, self._is_spread)
-        own_sums = _OwnSums(sums.shared, sums.min_weight, special)
+        special = sums.get_special_sums(locations)
+        own_sums = _OwnSums(sums.shared, sums.min_weight, special, self._is_spread)
         return _set_records(values, locations, own_sums, self.records)
 
 
@@ -368,19 +375,22 @@ def _store_records(
         # A weight of 0 starts at the point within its threshold that is nearest to the end.
         offset = min(threshold, max(-threshold, slope)) * (weight == 0)
         slope, gain = column.gain_factor * (slope - offset), column.gain_factor * gain
+        alias = 0
         if is_special:
             total, number = sums.special.features[special], locations.private_numbers[special]
             if number:
-                own_gain = gain * _compute_gain_factor(total, sums.special.private[special])
-                terms = weight, threshold, slope, offset, own_gain
+                terms = weight, threshold, slope, offset, gain
                 store_record(records.private, compact, number, terms)
+                alias = np.int64(number) * sums.is_spread[number]
             own_gain = gain * _compute_gain_factor(total, sums.special.slots[special])
             terms = weight, threshold, slope, offset, own_gain
             store_record(records.slot_records, compact, locations.slots[special], terms)
+            store_alias(records.slot_records, compact, locations.slots[special], alias)
             gain *= _compute_gain_factor(total, sums.special.shared[special])
             special += 1
         terms = weight, threshold, slope, offset, gain
         is_exact &= store_record(wide, compact, ranks[item], terms)
+        store_alias(wide, compact, ranks[item], alias)
     return is_exact
 
 

@@ -54,8 +54,6 @@ _MAX_REVISIT_COUNT = 16
 # A single thread shuffles the rows of this many calls in one, if it has no others. A call that
 # starts after the time limit has at most this many tiles.
 _MAX_MERGED_CALL_COUNT, _LATE_TILE_COUNT = 4, 16
-# Shuffling this many tiles takes about 2 ms, during which no thread can start a call.
-_MAX_SHUFFLED_TILE_COUNT = 2**17
 # The clock is read between calls, so a call of long rows has fewer. This many take about 30 ms.
 _MAX_CALL_NONZERO_COUNT = 2**21
 # A thread rebases its offsets after this many rows, and at least two for each private record.
@@ -250,19 +248,17 @@ class PassRunner:
 def _shuffle_tiles(
     tiles: Integers, call_size: int, generator: np.random.Generator
 ) -> Iterator[Integers]:
-    """Yield random parts. Many tiles are shuffled in slices, while the first ones run.
+    """Yield the tiles of each call: a random one of each consecutive group, in random order.
 
-    A slice has a random tile of each consecutive group. With the same slices in every pass, the
-    local model would follow the error that the duals of one slice share.
+    The slopes grow evenly, so every call needs its share of each run of rows, such as an hour. With
+    the same calls in every pass, the local model would follow the error that their duals share.
     """
-    slice_count = -(-len(tiles) // _MAX_SHUFFLED_TILE_COUNT)
-    starts = np.arange(0, len(tiles), slice_count)
-    rotations = generator.integers(slice_count, size=len(starts))
-    for index in range(slice_count):
-        indices = starts + (rotations + index) % slice_count
-        shuffled = generator.permutation(tiles[indices[indices < len(tiles)]])
-        for start in range(0, len(shuffled), call_size):
-            yield shuffled[start : start + call_size]
+    call_count = -(-len(tiles) // call_size)
+    starts = np.arange(0, len(tiles), call_count)
+    rotations = generator.integers(call_count, size=len(starts))
+    for index in generator.permutation(call_count):
+        indices = starts + (rotations + index) % call_count
+        yield generator.permutation(tiles[indices[indices < len(tiles)]])
 
 
 @compile_kernel()

@@ -1,8 +1,11 @@
 """The records of a pass: all that it reads and changes for each sparse feature.
 
-A feature has a private record in each thread if it is spread, a shared one for its other entries
-of 1, and a slot record for its other values. Each record acts as a worker of its own, so its gain
-is the feature's times S_kj / S_r, where S_r is the record's part of the worker's square sum S_kj.
+A spread feature has a private record in each thread. The entries of blocks whose dictionaries lack
+it lead to its other records, which are aliases of that one, so that all rows share one local model.
+
+Any other feature has a shared record for its entries of 1, and a slot record for its other values.
+Each of those acts as a worker of its own, so its gain is the feature's times S_kj / S_r, where S_r
+is the record's part of the worker's square sum S_kj.
 """
 
 from typing import Any, NamedTuple
@@ -25,6 +28,9 @@ COMPACT_TYPE = np.dtype(
     [("change", "i8"), ("weight", "f4"), ("slope", "u2"), ("gain", "u2")], align=True
 )
 MAX_SINGLE = 1e37
+# An alias has a negative gain. A wide one has minus the private number there, and a compact one has
+# that number in the other 31 bits of its gain and slope.
+_SIGN_BIT = 2**15
 _HASH_MULTIPLIER = 0x9E3779B1
 
 
@@ -90,15 +96,46 @@ def store_record(wide: Records, compact: Records, number: Any, terms: tuple[floa
     Return whether the weight is stored exactly.
     """
     weight, threshold, slope, offset, gain = terms
+    gain = abs(min(MAX_SINGLE, gain))
     if len(wide):
         record = wide[number]
         record.weight, record.change, record.threshold = weight, 0, threshold
-        record.slope, record.offset, record.gain = slope, offset, min(MAX_SINGLE, gain)
+        record.slope, record.offset, record.gain = slope, offset, gain
         return True
-    short, gain_bits = compact[number], _cast_to_single_bits(min(MAX_SINGLE, gain))
+    short, gain_bits = compact[number], _cast_to_single_bits(gain)
     # All workers have one slope and similar gains. Their rounding errors average out only with a
     # dither, and what remains of a frequent feature's slope is part of the gap.
     dither = compute_dither(gain_bits)
     short.change, short.weight, short.gain = 0, weight, gain_bits + dither >> 16
     short.slope = _cast_to_single_bits(slope) + dither >> 16
     return bool(short.weight == weight)
+
+
+@compile_inline_kernel
+def store_alias(wide: Records, compact: Records, number: Any, private_number: int) -> None:
+    """After store_record, make that record an alias, unless private_number is 0."""
+    if private_number and len(wide):
+        wide[number].gain = -private_number
+    elif private_number:
+        short = compact[number]
+        short.gain, short.slope = _SIGN_BIT + (private_number >> 16), private_number & 0xFFFF
+
+
+@compile_inline_kernel
+def is_wide_alias(record: Any) -> bool:
+    return bool(record.gain < 0)
+
+
+@compile_inline_kernel
+def read_wide_alias(record: Any) -> Any:
+    return np.uint32(-record.gain)
+
+
+@compile_inline_kernel
+def is_compact_alias(record: Any) -> bool:
+    return bool(record.gain >= _SIGN_BIT)
+
+
+@compile_inline_kernel
+def read_compact_alias(record: Any) -> Any:
+    return np.uint32((np.int64(record.gain) - _SIGN_BIT << 16) + record.slope)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Singles
+from dualgap.solver.kernels.arrays import Floats, Integers, Singles
 from dualgap.solver.kernels.fixed_point import (
     FLOAT_BITS,
     LOWER_CHANNEL,
@@ -36,11 +36,10 @@ _PART_LENGTH = 2**18
 
 
 class RecordSums(NamedTuple):
-    """For the special features of some Locations, S_kj, and S_r of each kind of record."""
+    """For the special features of some Locations, S_kj, and its parts for each kind of record."""
 
     features: Floats
     shared: Floats
-    private: Floats
     slots: Floats
 
 
@@ -128,11 +127,10 @@ class SquareSums:
         weight = float(self._terms[MIN_WEIGHT])
         return weight if weight < np.inf else 0.0
 
-    def get_special_sums(self, locations: Locations, is_spread: Flags) -> RecordSums:
-        """A pass adds the entries of a private feature that is not spread to its other records."""
-        sums = RecordSums(*np.empty((4, len(locations.special_indices))))
+    def get_special_sums(self, locations: Locations) -> RecordSums:
+        sums = RecordSums(*np.empty((3, len(locations.special_indices))))
         arrays, min_square = (self.shared, self._private, self._slots), self._terms[MIN_SQUARE]
-        _gather_special_sums(*arrays, self.min_weight, min_square, locations, is_spread, sums)
+        _gather_special_sums(*arrays, self.min_weight, min_square, locations, sums)
         return sums
 
     def _update_arrays(self, problem: Problem | None = None) -> None:
@@ -195,7 +193,6 @@ def _gather_special_sums(
     min_weight: float,
     min_square: float,
     locations: Locations,
-    is_spread: Flags,
     sums: RecordSums,
 ) -> None:
     min_term = min(min_weight, min_square)
@@ -206,7 +203,5 @@ def _gather_special_sums(
         if number == 0:
             private_binary = private_valued = 0.0
         sums.features[item] = max(binary + valued + (private_binary + private_valued), min_term)
-        sums.private[item] = max(private_binary + private_valued, min_term)
-        if not is_spread[number]:
-            binary, valued = binary + private_binary, valued + private_valued
+        binary, valued = binary + private_binary, valued + private_valued
         sums.shared[item], sums.slots[item] = max(binary, min_weight), max(valued, min_square)
