@@ -135,12 +135,16 @@ def test_every_changed_byte_after_the_header_is_detected():
     selection, random = [BlockSelection(7)], np.random.default_rng(0)
     table = create_table([block], selection, Targets((0, 1)))
     visits = Visits(list_tiles(table.first_rows))
+    # The decoder reads the block's copy of the offsets.
+    offsets = block.tile_offsets.view(np.uint8)
     for index in range(HEADER_SIZE, len(content)):
         # The three low bits of the last offset locate no word.
         bit = 1 << random.integers(3 * (index == HEADER_SIZE + 12), 8)
-        content[index] ^= bit
+        is_offset = index < HEADER_SIZE + len(offsets)
+        array, position = (offsets, index - HEADER_SIZE) if is_offset else (content, index)
+        array[position] ^= bit
         decode_chunk(table, visits, 0, chunk := create_chunk(table))
-        content[index] ^= bit
+        array[position] ^= bit
         with pytest.raises(CorruptBlockError, match="key=7"):
             check_chunk(chunk, selection)
 

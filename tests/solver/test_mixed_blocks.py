@@ -3,7 +3,7 @@
 An audit shares its kernels with training, so the reference computes from the unpacked rows.
 """
 
-from unittest import mock
+from itertools import compress
 
 import numpy as np
 import pytest
@@ -18,9 +18,10 @@ from dualgap.solver.local import (
     windows,
     worker_solver,
 )
-from dualgap.solver.local.block_table import PageSource, pack_rows
+from dualgap.solver.local.block_table import pack_rows
 from tests.solver.oracles import Reference
 from tests.solver.random_jobs import Job, create_data
+from tests.solver.streamed_blocks import stream_blocks
 
 TRAITS = "weights", "rates", "base_margins", "sampling", "counters", "empty_rows"
 CHOICES = (
@@ -32,6 +33,8 @@ CHOICES = (
     (worker_solver, "_MIN_THREAD_ROW_COUNT", (16,)),
     (block_scanner, "_MIN_GROUP_ROWS", (1,)),
     (windows, "WINDOW_SOURCE_COUNT", (1, 2)),
+    (windows, "WINDOW_BYTE_COUNT", (2**13, 2**26)),
+    (windows, "MIN_EXTENT_BYTE_COUNT", (2**10,)),
 )
 
 
@@ -42,10 +45,10 @@ def test_sums_are_exact_and_bounds_are_true(monkeypatch, seed):
         monkeypatch.setattr(module, name, values[random.integers(len(values))])
     data = create_data("logistic", TRAITS, row_count=3000, column_count=400, seed=seed)
     dictionaries = [EMPTY_DICTIONARY, *(create_dictionary(data.blocks[key]) for key in range(3))]
-    sources = [None, *(mock.Mock(PageSource) for _ in range(4 * (seed % 2)))]
     blocks = {key: pack_rows(rows, dictionaries[key % 4]) for key, rows in data.blocks.items()}
-    for block in blocks.values():
-        block.source = sources[random.integers(len(sources))]
+    file_indices = random.integers(1 + 4 * (seed % 2), size=len(blocks))
+    for index in range(1, 5):
+        stream_blocks(blocks, list(compress(blocks, file_indices == index)), [])
     monkeypatch.setattr(in_process, "pack_blocks", lambda keys, _: {k: blocks[k] for k in keys})
 
     job = None

@@ -49,23 +49,37 @@ class FileMap:
     def __array_interface__(self) -> dict[str, Any]:
         return {"version": 3, "shape": (self._size,), "typestr": "u1", "data": (self._address, 1)}
 
-    def prefetch_pages(self) -> None:
-        """Read the file into the page cache, in the background."""
-        _PREFETCH_EXECUTOR.submit(self._request_pages)
+    def prefetch_pages(self, addresses: range | None = None) -> None:
+        """Read addresses, or else the file, into the page cache, in the background."""
+        _PREFETCH_EXECUTOR.submit(self._request_pages, *self._find_pages(addresses))
+
+    def set_readahead(self, is_enabled: bool) -> None:
+        """With readahead, a fault on a page that is not cached can read the whole file."""
+        _libc.madvise(
+            self._address, self._size, mmap.MADV_NORMAL if is_enabled else mmap.MADV_RANDOM
+        )
 
     def unmap_pages(self) -> None:
         """Remove the pages from this process. The next access maps or reads them again."""
         _libc.madvise(self._address, self._size, mmap.MADV_DONTNEED)
 
-    def release_pages(self) -> None:
+    def release_pages(self, addresses: range | None = None) -> None:
         """Also free the page cache. Otherwise Linux evicts resident files for streamed ones."""
-        _libc.madvise(self._address, self._size, _MADV_PAGEOUT)
-        self.unmap_pages()
+        for advice in _MADV_PAGEOUT, mmap.MADV_DONTNEED:
+            _libc.madvise(*self._find_pages(addresses), advice)
 
-    def _request_pages(self) -> None:
-        for offset in range(0, self._size, PREFETCH_BYTE_COUNT):
-            size = min(PREFETCH_BYTE_COUNT, self._size - offset)
-            _libc.madvise(self._address + offset, size, mmap.MADV_WILLNEED)
+    def _find_pages(self, addresses: range | None) -> tuple[int, int]:
+        """Return the page-aligned address and the size of the part of addresses in this map."""
+        start, stop = self._address, self._address + self._size
+        if addresses is not None:
+            start = max(start, addresses.start - addresses.start % mmap.PAGESIZE)
+            stop = min(stop, addresses.stop)
+        return start, max(0, stop - start)
+
+    def _request_pages(self, address: int, size: int) -> None:
+        for offset in range(0, size, PREFETCH_BYTE_COUNT):
+            count = min(PREFETCH_BYTE_COUNT, size - offset)
+            _libc.madvise(address + offset, count, mmap.MADV_WILLNEED)
 
 
 def map_descriptor(descriptor: int) -> NDArray[np.uint8]:

@@ -11,7 +11,13 @@ from dualgap.errors import InternalError, InvalidInputError
 from dualgap.rows.decay import Decay
 from dualgap.rows.packed.dictionary import Dictionary, create_dictionary
 from dualgap.rows.packed.encoder import encode_block
-from dualgap.rows.packed.layout import FIRST_NUMBER_CODE, TILE_ROW_COUNT, read_header, require_valid
+from dualgap.rows.packed.layout import (
+    FIRST_NUMBER_CODE,
+    HEADER_SIZE,
+    TILE_ROW_COUNT,
+    read_header,
+    require_valid,
+)
 from dualgap.rows.packed.reader import read_attribute
 from dualgap.rows.sparse_rows import Rows
 from dualgap.solver.kernels.arrays import Buffer, Bytes, Flags, Floats, Indices, Integers, Records
@@ -25,7 +31,15 @@ DENSE_FILTER_MASK = 4095
 # The ranges are those of the block's dictionary in BlockTable.targets and BlockTable.numbers.
 # interval_address is 0, or locates each row's index in the factors from factor_start on.
 _INTEGER_FIELDS = (
-    *("address", "byte_count", "seed", "row_count", "label_count", "label_index"),
+    *(
+        "address",
+        "offsets_address",
+        "byte_count",
+        "seed",
+        "row_count",
+        "label_count",
+        "label_index",
+    ),
     *("column_start", "column_count", "target_count", "number_start", "number_count"),
     *(
         "has_listed_dense",
@@ -54,17 +68,21 @@ class CorruptBlockError(StateMismatchError):
 
 
 class PageSource(Protocol):
-    """The mapped pages of a block that does not stay in memory."""
+    """The mapped pages of a block that does not stay in memory. addresses selects some of them."""
 
-    def prefetch_pages(self) -> None: ...
+    def prefetch_pages(self, addresses: range | None = None) -> None: ...
 
-    def release_pages(self) -> None: ...
+    def release_pages(self, addresses: range | None = None) -> None: ...
+
+    def set_readahead(self, is_enabled: bool) -> None: ...
 
 
 class PackedBlock:
     """A block whose digest has been verified. content may be mapped from a file.
 
     A block with a source is streamed: see windows.py. One that has_ranks is of ranked_copies.py.
+    tile_offsets has the start of each tile and the end of the last. It is a copy, so that a visit
+    reads no other pages than those of its tile.
     """
 
     has_ranks = False
@@ -80,6 +98,9 @@ class PackedBlock:
         self.header, self.label_index = read_header(content), label_index
         self.row_count = self.header.row_count
         self.address: int = np.frombuffer(content, np.uint8).ctypes.data
+        offsets = np.frombuffer(content, np.uint32, self.header.tile_count + 1, HEADER_SIZE)
+        self.tile_offsets: Indices = offsets.copy()
+        self.offsets_address: int = self.tile_offsets.ctypes.data
 
     @cached_property
     def intervals(self) -> tuple[list[int], NDArray[np.uint16]]:
@@ -214,7 +235,8 @@ def create_table(
         sizes = header.byte_count, header.seed, header.row_count, header.label_count
         ranges = *dictionaries[block.dictionary], *intervals
         terms = *item.weight_scales, item.margin_shift
-        records.append((block.address, *sizes, block.label_index, *ranges, *terms))
+        addresses = block.address, block.offsets_address
+        records.append((*addresses, *sizes, block.label_index, *ranges, *terms))
     dense_filter = np.zeros(DENSE_FILTER_MASK + 1, np.uint8)
     dense_filter[targets.dense_keys >> 32 & DENSE_FILTER_MASK] = 1
     return BlockTable(

@@ -16,7 +16,6 @@ from dualgap.rows.packed.arrays import (
     unpack_numbers,
 )
 from dualgap.rows.packed.layout import (
-    HEADER_SIZE,
     LIST_COUNT,
     MAX_WIDTH,
     TIER_BASES,
@@ -146,8 +145,7 @@ def _find_valued_target(table: BlockTable, block: Any, item: int) -> int:
 
 @compile_inline_kernel
 def _locate_offsets(table: BlockTable, tile: int) -> Any:
-    address = table.blocks[np.uint64(tile >> TILE_SHIFT)].address
-    return address + HEADER_SIZE + 4 * (tile & TILE_MASK)
+    return table.blocks[np.uint64(tile >> TILE_SHIFT)].offsets_address + 4 * (tile & TILE_MASK)
 
 
 @compile_inline_kernel

@@ -1,0 +1,36 @@
+"""Blocks in simulated cache files, which record the pages that are requested."""
+
+from dualgap.solver.local.block_table import PackedBlock
+
+
+class Source:
+    """requests has the (source, addresses) of all sources that have not been released."""
+
+    def __init__(self, addresses, requests):
+        self.addresses, self.requests = addresses, requests
+        self.read_byte_count, self.has_readahead = 0, True
+
+    def prefetch_pages(self, addresses=None):
+        self.requests.append((self, addresses or self.addresses))
+        self.read_byte_count += len(addresses or self.addresses)
+
+    def release_pages(self, addresses=None):
+        self.requests.remove((self, addresses or self.addresses))
+
+    def set_readahead(self, is_enabled):
+        self.has_readahead = is_enabled
+
+
+def stream_blocks(blocks, keys, requests):
+    """Replace the blocks of keys by copies in one streamed file."""
+    content = memoryview(b"".join(blocks[key].content for key in keys) + bytes(4096))
+    offset = 0
+    for key in keys:
+        size = blocks[key].header.byte_count
+        blocks[key] = PackedBlock(content[offset : offset + size], blocks[key].dictionary)
+        offset += size
+    if keys:
+        address = blocks[keys[0]].address
+        source = Source(range(address, address + offset), requests)
+        for key in keys:
+            blocks[key].source = source
