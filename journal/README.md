@@ -23,6 +23,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Replaced by row-pass.md |
 | [packed-blocks-format.md](packed-blocks-format.md) | Block format 4, and the engine that reads it in place | The bytes are current. Its first table says which parts of the engine differ or are not built |
 | [row-pass.md](row-pass.md) | The decoder, the pass and ranked copies as built, and their roofline | Current |
+| [pass-order.md](pass-order.md) | The order of streamed rows, aliases of private records, and the rejected corrections of the controller | Current |
 | [page-walks.md](page-walks.md) | Why random accesses miss their roofline in virtual machines: prefetch schemes, buckets and reused pages | Current |
 | [worker-round.md](worker-round.md) | The median worker in a refresh: the GIL in its encoding, ranked copies in idle time, and failed changes of the kernels | Current |
 | [compile-time.md](compile-time.md) | The first start's compilation: subroutines and parallel processes | Current |
@@ -65,7 +66,9 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 |---|---|---|
 | [partial-partitions.md](partial-partitions.md) | Leaders and links that answer, but make no progress | Current |
 | [online-backup.md](online-backup.md) | Backups of a running cluster, pruning without a lock, and a restore as one commit | Current |
-| [blob-storage.md](blob-storage.md) | Pack files and hedged reads | Current |
+| [blob-storage.md](blob-storage.md) | Pack files and hedged reads | Current. collection-at-the-limits.md extends its reserve |
+| [collection-at-the-limits.md](collection-at-the-limits.md) | Collection on full servers and behind waiting operations, with its safety argument | Current |
+| [reused-state.md](reused-state.md) | Owners and fallbacks of the state that jobs reuse, and the scope of errors | Current |
 | [replica-limits.md](replica-limits.md) | Two limits of replication | Current |
 | [one-durability-protocol.md](one-durability-protocol.md) | The witness protocol, for etcd and SQLite | Current |
 | [root-register.md](root-register.md) | The root pointer on etcd and SQLite | Current for etcd. Durability with SQLite: replaced by one-durability-protocol.md |
@@ -86,21 +89,28 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 |---|---|---|
 | [input.md](input.md) | Readers, blocks and the generator | Current, except for blocks (packed-blocks-format.md) and the hashing of cells (import-speed.md) |
 | [table-input.md](table-input.md) | Keys of values, and column roles | Current for roles. Its keys are those of hashing versions before 4 |
+| [frames-and-rows.md](frames-and-rows.md) | One conversion of frames, and the rule for absent keys | Current |
 | [hashing-version-4.md](hashing-version-4.md) | Column types, and keys that never reinterpret text | Current |
 | [hashing-trial.md](hashing-trial.md) | Hashing version 4 and the upgrade in hourly pipelines | Record. Two open finds are closed by changing-columns.md |
 | [hashing-conformance.md](hashing-conformance.md) | Checking hashing version 4 from its page alone | Record |
 | [selections.md](selections.md) | Extra labels, attributes and `--where` | Current |
-| [lake-tables.md](lake-tables.md) | Delta Lake and Iceberg tables, `import_table`, and imports of unchanged objects | Current |
+| [selected-rows.md](selected-rows.md) | One evaluator, keys of attribute values, and listed values without rows | Current |
+| [lake-tables.md](lake-tables.md) | Delta Lake and Iceberg tables, `import_table`, and imports of unchanged objects | Current, except for logs: lake-logs.md |
+| [lake-logs.md](lake-logs.md) | Who interprets a lake table's log | Current |
 | [user-trial-0.4.0.md](user-trial-0.4.0.md) | A new user's way from the tutorial to lake tables, DataFrames, backups and serving | Record |
-| [event-time.md](event-time.md) | `--time-column`, `--window` and half-lives in hours | Current |
+| [event-time.md](event-time.md) | `--time-column`, `--window` and half-lives in hours | Current, except for stray times: window-moves.md, and parts: time-parts.md |
+| [window-moves.md](window-moves.md) | A window moves only as far as later rows justify | Current |
+| [time-parts.md](time-parts.md) | Times from named parts, and plausible epochs | Current |
 | [changing-columns.md](changing-columns.md) | `--feature-columns`, and adding a column or a cross | Current |
 | [scale-trial.md](scale-trial.md) | Sparse models, the feature sketch and changing columns on running clusters | Record |
 | [scoring-without-weights.md](scoring-without-weights.md) | The layout of a scored file | Current |
 | [files-of-other-tools.md](files-of-other-tools.md) | Side files, and gaps of pyarrow's S3 client | Current |
 | [repeated-walks.md](repeated-walks.md) | Listing directories while files move | Current |
-| [import-decision.md](import-decision.md) | What an import adds, deletes and refuses | Current |
+| [import-decision.md](import-decision.md) | What an import adds, deletes and refuses | Current, except for paths: file-paths.md |
+| [file-paths.md](file-paths.md) | One record and one lookup for the file of a partition | Current |
 | [feature-sketch.md](feature-sketch.md) | Shards and admission from distinct features; the default modulus | Current |
 | [row-identity.md](row-identity.md) | Equal files, prefixes and shared runs of rows | Current |
+| [reordered-rows.md](reordered-rows.md) | Reruns in another order, repeated ends, Hive copies and other read options | Current |
 | [import-pipeline.md](import-pipeline.md) | Dictionaries, the encoder, parts of files, small files, and erasure coding | Current |
 | [import-speed.md](import-speed.md) | The kernels that split text, hash cells and sort rows | Current |
 | [import-trial.md](import-trial.md) | The rules of an import in hourly pipelines | Record |
@@ -122,6 +132,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [serving.md](serving.md) | `dualgap serve`, the Java scorer and ONNX | Current |
 | [explain.md](explain.md) | Naming the largest weights from files | Current |
 | [release-gates.md](release-gates.md) | Calibration bins and groups in `evaluate` | Current |
+| [ordered-releases.md](ordered-releases.md) | Releases that respect a rollback | Current |
 | [serving-trial.md](serving-trial.md) | Serving, protection and retention under faults | Record |
 | [served-models.md](served-models.md) | Protection, retained weights, lineage and the log of changes | Current |
 

@@ -15,6 +15,7 @@ from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.scoring import evaluation, file_scoring
 from dualgap.worker import file_listing
 from tests.ingest.support import write_lines, write_rows
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 def call_after_reads(monkeypatch, directory, callback):
@@ -76,7 +77,10 @@ def test_file_may_expire_during_a_walk(tmp_path, monkeypatch, walk_index):
     assert list_names(tmp_path) == ["web"]
 
 
-@pytest.mark.parametrize("move_count", [2, 3])
+@pytest.mark.parametrize(
+    "move_count",
+    [2, 3, pytest.param(MAX_WALK_COUNT, marks=mark_known_issue("moving-file-is-omitted"))],
+)
 def test_file_that_consecutive_walks_miss_is_listed(tmp_path, monkeypatch, move_count):
     def move_file(index):
         """It enters the directory that has just been read, from the next one."""
@@ -91,7 +95,8 @@ def test_file_that_consecutive_walks_miss_is_listed(tmp_path, monkeypatch, move_
             lambda walk_index, index=index: walk_index == index and move_file(index),
         )
     write_rows(tmp_path / f"{move_count}/web", 9)
-    assert "web" in list_names(tmp_path)
+    if "web" not in list_names(tmp_path):
+        raise KnownIssueError
 
 
 def test_new_files_new_rows_and_hidden_files_cause_no_refusal(tmp_path, monkeypatch):
