@@ -266,6 +266,21 @@ async def test_second_start_does_not_hide_a_failed_sync_of_a_disk_that_creates_n
     assert open_store(disk.copy_durable_state()).is_blob_durable(blob.digest) == is_written
 
 
+@use_virtual_time
+async def test_failed_write_that_could_not_be_undone_is_not_indexed_once_its_pack_is_old():
+    disk, blob = MemoryDisk(), create_blob(0, LARGE_WRITE_SIZE)
+    store = open_store(disk)
+    with (
+        inject_errors(disk, "sync_file"),
+        inject_errors(disk, "delete_file"),
+        pytest.raises(OSError, match="injected"),
+    ):
+        await store.write_blobs([blob])
+    disk.files[FIRST_PACK].unwritten_content = disk.files[FIRST_PACK].content
+    await write_newer_packs(store)
+    assert not open_store(disk).is_blob_durable(blob.digest)
+
+
 def test_start_loads_no_witness_record_whose_sync_has_failed():
     disk, states = MemoryDisk(), [WitnessState(promised_ballot=(n, "leader")) for n in (1, 2)]
     file = WitnessRecordFile(disk)

@@ -54,6 +54,10 @@ TRANSIENT_ERROR_SECONDS = 120.0
 Extent = tuple[Digest, int, int]  # blob, offset, length
 
 
+class _FailedUndoError(OSError):
+    """A write has failed, and its bytes may still be in the file."""
+
+
 class SequencedBlob(NamedTuple):
     digest: Digest
     write_sequence: int
@@ -118,10 +122,7 @@ class PackStore:
         return get_loop_time() - start_time > WRITE_STALL_SECONDS
 
     def load_index(self) -> None:
-        """Read all packs' headers, sync the recent packs, and verify them and the marked ones.
-
-        Blocks.
-        """
+        """Read all packs' headers, and sync and verify the recent and the marked ones. Blocks."""
         files = self._disk.list_files()
         packs = sorted(item for item in files.items() if PACK_NAME_PATTERN.fullmatch(item[0]))
         recent_names = {name for name, _ in packs[-RECENT_PACK_COUNT:]}
@@ -129,14 +130,14 @@ class PackStore:
         for name, size in packs:
             self._next_pack_index = _parse_pack_index(name) + 1
             pack = self._packs[name] = _Pack(size)
+            may_be_torn = name in recent_names or name + UNVERIFIED_SUFFIX in marker_names
             if name + UNSYNCED_SUFFIX in marker_names or (
-                name in recent_names and not self._try_sync_pack(name)
+                may_be_torn and not self._try_sync_pack(name)
             ):
                 pack.is_synced = False
                 self._add_marker(name + UNSYNCED_SUFFIX)
                 self._try_save_marker(name + UNSYNCED_SUFFIX)
-            is_acknowledged = not pack.is_synced or name + UNVERIFIED_SUFFIX in marker_names
-            self._load_pack(name, may_be_torn=is_acknowledged or name in recent_names)
+            self._load_pack(name, may_be_torn or not pack.is_synced)
         for name in sorted(marker_names - self._is_marker_durable.keys()):
             with contextlib.suppress(OSError):
                 self._disk.delete_file(name)
@@ -396,6 +397,8 @@ class PackStore:
         except OSError as error:
             logger.warning("pack_write_failed file=%s error=%s", name, error)
             pack.is_sealed = True
+            if isinstance(error, _FailedUndoError):
+                self._add_marker(name + UNVERIFIED_SUFFIX)
             self.write_error, self._failed_write_size = str(error), end_offset
             raise
         finally:
@@ -431,13 +434,15 @@ class PackStore:
         try:
             self._disk.write_file(name, offset, parts)
             self._disk.sync_file(name)
-        except OSError:
+        except OSError as error:
             # After a failed sync the bytes stay readable, and no later sync makes them durable.
-            with contextlib.suppress(OSError):
+            try:
                 if offset:
                     self._disk.truncate_file(name, offset)
                 else:
                     self._disk.delete_file(name)
+            except OSError:
+                raise _FailedUndoError(*error.args) from error
             raise
 
     async def _delete_unused_pack(self, name: str) -> None:
