@@ -1,7 +1,7 @@
 # Online backup
 
 A backup used to stop every node and copy its directory. A restore of such a copy looks like a rollback, so witnesses that it omitted undid it.
-[The manual](../docs/backup.md) has the commands and the format. This file has the reasons.
+[The manual](../docs/backup.md) has the commands and the format. This file has the reasons, and [backup-retention.md](backup-retention.md) those for order, verification and the cutoff of a pruning.
 
 ## Keeping a snapshot's blobs
 

@@ -11,6 +11,10 @@ algorithm does the same in both. In the second run the command must resume from 
 for all witnesses at each commit would avoid the first run, but then no server could be down. The commit had three copies,
 and all three were destroyed.
 
+More evidence does not close the gap. A coordinator that kept running, or a client, may remember the commit's pointer, but the run can restart them. If they store it durably, they are further witnesses:
+either a commit waits for them, or the run takes them down during it, like C. In general, let Q be the nodes that a commit waits for, and give each of them an earlier disk or none.
+The remaining bytes are those of a run without the commit. Only refusing every declaration avoids the loss, and then the second run, which has lost nothing, never resumes.
+
 **What changed.** The cluster still waits until an operator decides. The command now says what can be lost. It is refused
 while any server that answers has a commit that the remaining witnesses and etcd lack, because then a node does know.
 

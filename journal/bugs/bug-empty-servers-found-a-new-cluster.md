@@ -27,3 +27,22 @@ witnesses were replaced. The error says so.
 of an ordinary recovery, which must succeed. The same holds if all of them were down since before the restore or the change of witnesses.
 The first test is expected to fail with an empty coordinator. The current servers then exit with their data intact: stop all nodes, empty the
 members, the coordinators and the other servers, and start the current servers first. What was acknowledged in between is lost.
+
+## Three more attempts
+
+Each was prototyped in the simulator, as a condition on the choice of the first witnesses. None was kept.
+
+| Run | 0.4.0 | Wait 30 s | Workers record their cluster, and block another | An operator creates the cluster |
+|---|---|---|---|---|
+| The old servers return after 15 s | Lost | Kept | Kept | Kept |
+| After 75 s | Lost | Lost | Kept | Kept |
+| After 15 s, and the worker starts late or is empty | Lost | Kept | Lost | Kept |
+| A first start as documented | Works | Works, 30 s later | Works | Never ready |
+| A new cluster with a used worker | Works | Works, 30 s later | Never ready | Works |
+
+**Why only the last column can work.** Let F be a first start, which must acknowledge an import after some time T. Let L be a loss of etcd, after which the same number of empty nodes start with the same options,
+and every node with data stays down for longer than T. The running nodes have the same bytes and receive the same messages in both, so they acknowledge that import in L too.
+L then has two acknowledged histories, which can each have another version 1 of one model, and no later repair can keep both. A delay only raises T, and more nodes with a record only enlarge the set that stays down.
+
+So F and L need different inputs. An option would stay in the service's definition and be present in L, so it must be a command that is run once. That is a complete fix, but every deployment on etcd
+that follows the manual would then never become ready. It needs a release that may break first starts.

@@ -23,5 +23,22 @@ several old witness disks, which only a minority's marks could repair, now needs
 discarded history had replaced as witnesses; the cluster then follows it if their successors run
 (`test_restore_that_omits_a_witness_with_running_successors_is_not_undone`, expected to fail).
 
-No fix exists for that either. Take a run without a restore, in which etcd rolls back and the two replaced servers return with old disks.
-Every node has the same bytes in both runs. No current witness has lost anything in that run, so its acknowledged commits must survive.
+## No fix is possible
+
+Each case has a twin inside the fault model. Both runs perform the same file operations on the same nodes, so even file times and inode numbers are equal. Only the operator's intention differs.
+
+| The restore puts back | Its twin |
+|---|---|
+| etcd alone | A rollback of etcd |
+| etcd and a minority of the witnesses | A rollback, and old disks on that minority |
+| etcd and two witnesses that were replaced since, while the third and the successors run | A rollback, and two drained servers that return with old disks. No current witness has lost anything |
+
+Nodes decide from their disks, options and messages, so they do the same in both runs. They have three choices:
+
+1. Serve the older state. The twin loses acknowledged commits.
+2. Wait for an operator. The twin then does not recover by itself, as the fault model promises. In the first row that would follow every rollback of etcd, and in the second a witness that merely missed the last commits looks the same.
+3. Serve the newer state. The restore is undone, but no acknowledged commit is lost, and repeating it with all directories works.
+
+The third is the only one that keeps the promises. A prototype of the second made the leader refuse to repair etcd while any witness was not beyond it. Both tests still failed, and so did five
+cases of `tests/consensus/test_history_branches.py`. A record of the restore cannot help: the copy is made and put back while no node runs, so the twin's old disk has whatever the copy has.
+The intention needs a command, and `dualgap restore` is one.
