@@ -39,6 +39,6 @@ Nodes decide from their disks, options and messages, so they do the same in both
 2. Wait for an operator. The twin then does not recover by itself, as the fault model promises. In the first row that would follow every rollback of etcd, and in the second a witness that merely missed the last commits looks the same.
 3. Serve the newer state. The restore is undone, but no acknowledged commit is lost, and repeating it with all directories works.
 
-The third is the only one that keeps the promises. A prototype of the second made the leader refuse to repair etcd while any witness was not beyond it. Both tests still failed, and so did five
-cases of `tests/consensus/test_history_branches.py`. A record of the restore cannot help: the copy is made and put back while no node runs, so the twin's old disk has whatever the copy has.
+The third is the only one that keeps the promises. A prototype of the second made the leader refuse to repair etcd while any witness was not beyond it. Both tests still failed, and so did four
+cases of `test_omitted_witness_that_returns_late_undoes_no_commit`. A record of the restore cannot help: the copy is made and put back while no node runs, so the twin's old disk has whatever the copy has.
 The intention needs a command, and `dualgap restore` is one.
