@@ -33,3 +33,24 @@ The first `--replace` or `--overwrite` after a column was added parses the liste
 ## Changed tests
 
 `test_added_feature_needs_no_backfill_and_no_cold_start` and `test_workers_compare_a_file_after_a_directory_has_become_a_feature` asserted that `--replace` keeps partitions without the added column. They now assert that for a plain import.
+
+## Measurements
+
+These cover this change and that of [windows](window-moves.md). 800 Parquet files of `generate --schema logs --hours 200` had 600,000 rows, and were imported with `--window 168h` on 3 cores of a loaded machine.
+The versions alternated four times. A refresh adds one hour.
+
+| Seconds | Before | After |
+|---|---|---|
+| First import | 7.7, 7.9, 7.2, 7.3 | 8.0, 7.7, 7.0, 7.7 |
+| Refresh | 2.9, 2.8, 2.6, 2.9 | 3.1, 3.0, 2.4, 2.8 |
+
+The decision alone takes 46 to 81 ms instead of 17 to 32 for 1,352 files with three intervals each.
+
+## The model test
+
+`tests/ingest/event_log_model.py` runs an hourly pipeline whose true rows are known, with stray times, wrong clocks, pauses, backtests, copies, links, reruns, rotations, changing columns, emptied files and consumed streams.
+On 8ed01b67, each of 80 seeds failed, in 16 different ways. It found two mistakes in the first version of this change: the link to other times above, and a link that was forgotten once a copy had been listed.
+
+Of the seeds 2000 to 2503 of `python -m tests.ingest.import_model`, 503 passed. In 2442, a fresh import accepted a file of 163 rows beside one of 469 that has those rows twice. The comparison of shared runs missed it.
+
+The older model now permits a refusal of any files that share 8 distinct rows, of an emptied file and of an ambiguous path. It no longer permits an emptied file to delete its partition.
