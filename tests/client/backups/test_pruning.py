@@ -12,6 +12,7 @@ from dualgap.client.backups.store import BackupStore
 from dualgap.errors import ConflictError, DualgapError, InvalidInputError
 from tests.client.backups.support import (
     copy_blobs,
+    encode_blobs,
     find_blob_path,
     read_stored_text,
     take_snapshot,
@@ -172,6 +173,15 @@ def test_cancellation_frees_only_the_files_of_incomplete_backups(store):
     store.cancel_incomplete_backups()
     assert store.complete_backup(backup_id, snapshot) is None
     assert (store.list_backups(), read_stored_text(store)) == ([backup], "ab")
+
+
+def test_file_that_a_cancelled_backup_writes_later_is_pruned(store):
+    write_backup(store, "a")
+    ((digest, content),) = encode_blobs("x").items()
+    store.write_blob((digest, f"00000002-{'f' * 16}"), content)
+    write_backup(store, "a")
+    store.prune_backups(1)
+    assert read_stored_text(store) == "a"
 
 
 def test_backup_of_format_version_1_is_continued_and_pruned(store):

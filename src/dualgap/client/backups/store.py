@@ -106,7 +106,9 @@ class BackupStore:
     def create_backup_id(self) -> str:
         """Return an id that sorts after all listed ones. Call it before taking the snapshot."""
         listed_ids = {name["id"] for name, _ in self._list_files("manifests")}
-        backup_id = f"{int(max(listed_ids, default='0')[:8]) + 1:08d}-{secrets.token_hex(8)}"
+        # A cancelled backup may have left blobs, which only a cutoff above their id deletes.
+        last_id = max(listed_ids | {name["id"] for name, _ in self._list_files("blobs")} | {"0"})
+        backup_id = f"{int(last_id[:8]) + 1:08d}-{secrets.token_hex(8)}"
         self._preceding_ids[backup_id] = listed_ids
         return backup_id
 
