@@ -1,9 +1,11 @@
 """`dualgap serve` and Client.serve_model."""
 
+import contextlib
 import http.client
 import json
 import os
 import shutil
+import socket
 import ssl
 import subprocess
 import urllib.error
@@ -178,8 +180,13 @@ def test_replaced_credentials_are_revoked(tmp_path):
         with client.serve_model("clicks", FREE_ADDRESS) as server:
             connection = open_connection(old)
             assert is_served(connection) and not is_served(open_connection(new))
+            late = open_connection(old)
+            plain_socket = socket.create_connection((late.host, late.port))
             shutil.copytree(new, used, dirs_exist_ok=True)
             wait_until(lambda: is_served(open_connection(new)))
+            with contextlib.suppress(OSError):
+                late.sock = late._context.wrap_socket(plain_socket)
+            assert not is_served(late)
             assert not is_served(connection) and not is_served(open_connection(old))
 
 

@@ -200,6 +200,8 @@ async def open_listener(
     def create_protocol(
         transport: asyncio.Transport, data: bytes
     ) -> asyncio.Protocol | _IncomingConnection | None:
+        if not server.is_serving():  # Its TLS handshake has ended after the listener.
+            return None
         is_http = data[0] != MAGIC[0]
         versions = (n for n in READER_PROTOCOL_VERSIONS if data.startswith(MAGIC + bytes([n])))
         version = next(versions, PROTOCOL_VERSION)
