@@ -54,3 +54,14 @@ For each size from 40, three consecutive files were then shuffled into two new o
 
 On a loaded machine, `find_overlap` took 0.02 s for 1,200 partitions, 0.10 s for 3,000 and 0.35 s for 30,000. It was recorded at 0.005 s for 1,344 and 0.2 s for 30,000.
 An identity grows from 593 to about 1,010 bytes, so `test_identity_of_a_large_partition_is_small` allows 1,050 instead of 600. Plans omit the new fields.
+
+## Corrections after an independent test
+
+| Find of a model tester | Correction |
+|---|---|
+| A regression: daily tables of the same keys were refused if their datasets differed in the resolution | Equal features are no overlap if one time column gives the partitions disjoint spans |
+| `--overwrite` of 4 files by a rerun with 2 kept the other 2 | The new files are also compared with the partitions before the import |
+| The error named one file of a run. Omitting it hid the others | It names all files and partitions |
+| Three late rows sorted a file apart from its run, and a date before the part number did too | The interval with the most rows decides, and a third order omits all separate numbers |
+
+Still undetected: a rerun that differs in both its time options and its files, and the files of a rerun that were imported before its last one arrived.

@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from dualgap.ingest import segments
 from dualgap.ingest.job_overlaps import describe_overlap
@@ -48,6 +49,20 @@ def test_runs_whose_names_alternate_are_found(store):
     overlap = find_overlap([], sorted(original + rerun, key=lambda part: part.name))
     assert overlap.groups == (original, rerun)
     assert "it and 3 more files have the same 1200 rows as" in overlap.format_message()
+
+
+@pytest.mark.parametrize("name_format", ["part-{}-{}.csv", "clicks-2026010505-{}-{}.csv"])
+def test_late_rows_do_not_separate_a_file_from_its_run(store, name_format):
+    partitions = [
+        replace(
+            part,
+            name=name_format.format(index, run),
+            interval_row_counts=((0, 1), (3600, 299))[index % 2 :],
+        )
+        for run, count in (("a", 4), ("b", 3))
+        for index, part in enumerate(write_run(store, 1, count, run))
+    ]
+    assert find_overlap([], sorted(partitions, key=lambda part: part.name))
 
 
 def test_rerun_is_found_when_its_last_file_arrives(store):

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from functools import partial
 from itertools import combinations, groupby
 from operator import itemgetter
 
@@ -34,8 +35,15 @@ async def describe_overlap(blobs: BlobClient, datasets: Mapping[str, Dataset]) -
     if overlap := _find_partial_copy(partitions):
         return _format_refusal(overlap, datasets)
     distinct = await run_blocking(remove_duplicates, partitions)
+    specifications = {
+        part.block_list: dataset.specification
+        for dataset in reversed(list(datasets.values()))
+        for part in dataset.partitions
+    }
     compared = await run_blocking(_add_read_digests, distinct, datasets)
-    if overlap := await run_blocking(find_overlap, (), compared):
+    if overlap := await run_blocking(
+        find_overlap, (), compared, partial(_have_other_times, specifications)
+    ):
         return _format_refusal(overlap, datasets)
     is_optional = any(dataset.specification.has_optional_columns for dataset in datasets.values())
     if is_optional and (message := await run_blocking(_describe_other_columns, distinct, datasets)):
@@ -66,6 +74,16 @@ def _add_read_digests(
         return replace(part, row_identity=replace(identity, column_digest=column_digest))
 
     return list(map(add_digest, partitions) if len({*digests.values()}) > 1 else partitions)
+
+
+def _have_other_times(
+    specifications: Mapping[str, FeatureSpecification], *partitions: Partition
+) -> bool:
+    """Whether one time column places the rows of two partitions in disjoint spans."""
+    pairs = [(part, specifications[part.block_list]) for part in partitions]
+    first, second = sorted(_get_span([part], specification) for part, specification in pairs)
+    columns = {item.event_time and item.event_time.columns for _, item in pairs}
+    return len(columns) == 1 and first[1] <= second[0]
 
 
 def _find_partial_copy(partitions: Sequence[Partition]) -> Overlap | None:

@@ -1,7 +1,8 @@
 """Recognizes partitions that hold the same rows, so that no row counts twice."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -64,14 +65,18 @@ def get_rows_key(partition: Partition) -> Hashable:
     return partition.summary.row_count, partition.row_identity.digest, "".join(occurrence) or "0"
 
 
-def find_overlap(stored: Sequence[Partition], new: Sequence[Partition]) -> Overlap | None:
+def find_overlap(
+    stored: Sequence[Partition],
+    new: Sequence[Partition],
+    have_other_times: Callable[[Partition, Partition], bool] = lambda *_: False,
+) -> Overlap | None:
     """Compare each of new that is not appended with stored, and with the others. Reads nothing."""
     new = [part for part in new if not part.is_appended]
     partitions = [*stored, *new]
     for find_pair in (
         _find_shared_run,
-        _find_other_columns,
-        _find_reordered_copy,
+        partial(_find_other_columns, have_other_times),
+        find_reordered_copy,
         _find_repeated_end,
         _find_equal_bytes,
         _find_filtered_rows,
@@ -86,7 +91,7 @@ def _get_keys(partition: Partition) -> OverlapKeys:
 
 
 def _list_shared_anchors(
-    encoded_anchors: Sequence[bytes], groups: Sequence[Hashable]
+    encoded_anchors: Sequence[bytes], groups: Sequence[Hashable], min_index: int
 ) -> Iterator[tuple[int, int]]:
     """Yield (index, earlier index) for items of different groups that have an anchor in common."""
     anchors = np.frombuffer(b"".join(encoded_anchors), "<u8")
@@ -94,19 +99,18 @@ def _list_shared_anchors(
     owners = np.repeat(np.arange(len(counts)), counts)
     ascending = np.sort(anchors)
     is_shared = np.isin(anchors, ascending[1:][ascending[1:] == ascending[:-1]])
-    first_owners = defaultdict[int, dict[Hashable, int]](dict)
+    earlier = defaultdict[int, dict[Hashable, list[int]]](dict)
     for anchor, owner in zip(anchors[is_shared].tolist(), owners[is_shared].tolist(), strict=True):
-        first_owners[anchor].setdefault(groups[owner], owner)
-        others = (index for group, index in first_owners[anchor].items() if group != groups[owner])
-        if (other := next(others, None)) is not None:
-            yield owner, other
+        for group, others in earlier[anchor].items() if owner >= min_index else ():
+            if group != groups[owner]:
+                yield from ((owner, other) for other in others)
+        earlier[anchor].setdefault(groups[owner], []).append(owner)
 
 
 def _find_shared_run(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
     anchors = [part.row_identity.anchors if part.row_identity else b"" for part in partitions]
-    for index, other in _list_shared_anchors(anchors, range(len(partitions))):
-        if index >= stored_count:
-            return Overlap(partitions[index], partitions[other], _SHARED_RUN_REASON)
+    for index, other in _list_shared_anchors(anchors, range(len(partitions)), stored_count):
+        return Overlap(partitions[index], partitions[other], _SHARED_RUN_REASON)
     return None
 
 
@@ -114,13 +118,19 @@ def _find_repeated_end(partitions: Sequence[Partition], stored_count: int) -> Ov
     """A writer that resumes from a checkpoint starts a file with the last rows of another."""
     keys = list(map(_get_keys, partitions))
     anchors = [edge for item in keys for edge in (item.start_anchors, item.end_anchors)]
-    for edge, other_edge in _list_shared_anchors(anchors, ["start", "end"] * len(keys)):
-        if other_edge // 2 != edge // 2 >= stored_count:
+    for edge, other_edge in _list_shared_anchors(
+        anchors, ["start", "end"] * len(keys), 2 * stored_count
+    ):
+        if other_edge // 2 != edge // 2:
             return Overlap(partitions[edge // 2], partitions[other_edge // 2], _SHARED_RUN_REASON)
     return None
 
 
-def _find_other_columns(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
+def _find_other_columns(
+    have_other_times: Callable[[Partition, Partition], bool],
+    partitions: Sequence[Partition],
+    stored_count: int,
+) -> Overlap | None:
     """Other label, weight or time columns give one file other rows, but the same features."""
     identities = [part.row_identity for part in partitions]
     options = [identity and identity.column_digest for identity in identities]
@@ -132,8 +142,8 @@ def _find_other_columns(partitions: Sequence[Partition], stored_count: int) -> O
         else b""
         for part, identity in zip(partitions, identities, strict=True)
     ]
-    for index, other in _list_shared_anchors(anchors, options):
-        if index >= stored_count:
+    for index, other in _list_shared_anchors(anchors, options, stored_count):
+        if not have_other_times(partitions[index], partitions[other]):
             reason = (
                 "{} has the same features, which may have been read with another --label-column, "
                 "--weight-column, --time-column or --time-resolution, and would count twice"
@@ -142,7 +152,7 @@ def _find_other_columns(partitions: Sequence[Partition], stored_count: int) -> O
     return None
 
 
-def _find_reordered_copy(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
+def find_reordered_copy(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
     keys = list(map(_get_keys, partitions))
     if not (groups := find_reordered_rows(partitions, keys, stored_count)):
         return None

@@ -13,7 +13,13 @@ from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.lake.snapshots import Snapshot
-from dualgap.protocol.duplicates import find_overlap, get_rows_key, require_same_sampling_rate
+from dualgap.protocol.duplicates import (
+    Overlap,
+    find_overlap,
+    find_reordered_copy,
+    get_rows_key,
+    require_same_sampling_rate,
+)
 from dualgap.protocol.file_paths import PathIndex, is_inside
 from dualgap.protocol.records import Partition
 from dualgap.protocol.windows import NO_WINDOW, Window, move_window
@@ -200,6 +206,12 @@ def decide_import(
     )
     for versions in ({}, *earlier_versions):
         _refuse_shared_rows(result, set(successors.values()), versions)
+    if (
+        rules.overwrite
+        and not any(part.is_appended for part in result.added)
+        and any(part.identity in successors for part in result.deleted)
+    ):
+        _refuse_remains_of_rewrite(stored, result)
     return result
 
 
@@ -267,6 +279,8 @@ def _refuse_shared_rows(
     overlap = find_overlap([part for part in stored if not part.is_appended], changed)
     if not (overlap := overlap or find_overlap([*stored, *changed], new)):
         return
+    if overlap.groups:
+        raise ConflictError(_describe_reordered_copy(overlap, added))
     remedies = (
         "omit one of the files, or use `dualgap import --append` if the rows of both are distinct"
         if overlap.other.identity in added
@@ -276,6 +290,34 @@ def _refuse_shared_rows(
         "omit the file, or remove the partition with `dualgap dataset delete --partition`"
     )
     raise ConflictError(f"{overlap.format_message()}; {remedies}")
+
+
+def _refuse_remains_of_rewrite(stored: Sequence[Partition], result: ImportResult) -> None:
+    """A rerun that writes fewer files under the same names overwrites only some partitions."""
+    if overlap := find_reordered_copy([*stored, *result.added], len(stored)):
+        deleted = {part.identity for part in result.deleted}
+        if remains := [part for part in overlap.groups[1] if part.identity not in deleted]:
+            overlap = overlap._replace(groups=(overlap.groups[0], remains))
+            added = {part.identity for part in result.added}
+            raise ConflictError(_describe_reordered_copy(overlap, added))
+
+
+def _describe_reordered_copy(overlap: Overlap, added: Collection[str]) -> str:
+    """A remedy for only some files of a run would hide the others."""
+
+    def describe_removal(group: Sequence[Partition]) -> str:
+        names = ", ".join(part.name for part in group if part.identity in added)
+        stored = (f" --partition {part.identity}" for part in group if part.identity not in added)
+        actions = [f"omit all of {names}"] if names else []
+        if arguments := "".join(stored):
+            actions.append(f"run `dualgap dataset delete NAME{arguments}`")
+        return " and ".join(actions)
+
+    return (
+        f"{overlap.format_message()}; {', or '.join(map(describe_removal, overlap.groups))}, or "
+        "name all files that stay and pass --replace, and --missing delete with --on-workers. "
+        "Pass --append if the rows are distinct"
+    )
 
 
 def _describe_rewrite(file: Partition, partition: Partition) -> str:

@@ -6,6 +6,8 @@ of partitions have the same rows if they have the same sum.
 
 import re
 from collections.abc import Sequence
+from functools import partial
+from operator import itemgetter
 
 import numpy as np
 
@@ -15,7 +17,9 @@ from dualgap.rows.row_identity import OverlapKeys
 # Up to 2,048 partitions, a range may have any length. With 30,000 it has at most 139.
 MAX_RANGE_COUNT = 2**22
 # The first number of a file's name, which counts the files of a run in part-00007-RUN.parquet.
-PART_NUMBER = re.compile(r"\d+([^/]*)$")
+FIRST_NUMBER = re.compile(r"\d+([^/]*)$")
+# For names such as clicks-2026010505-7-RUN.csv.
+SEPARATE_NUMBERS = re.compile(r"(?<![^\W_])\d+(?![^\W_])(?=[^/]*$)()")
 
 
 def find_reordered_rows(
@@ -23,14 +27,18 @@ def find_reordered_rows(
 ) -> tuple[Sequence[Partition], Sequence[Partition]] | None:
     """Return two groups with equal rows. The first has a partition from stored_count on."""
 
-    def get_run_key(index: int) -> tuple[tuple[int, ...], str]:
+    def get_run_key(part_number: re.Pattern[str], index: int) -> tuple[int, str]:
+        """A few late rows do not change the interval with the most rows."""
         part = partitions[index]
-        start = tuple(start for start, _ in part.interval_row_counts[:1])
-        return start, PART_NUMBER.sub(r"\1", part.name)
+        interval, _ = max(part.interval_row_counts, key=itemgetter(1), default=(0, 0))
+        return interval, part_number.sub(r"\1", part.name)
 
     import_order = [index for index, item in enumerate(keys) if item.row_sum]
-    run_order = sorted(import_order, key=get_run_key)
-    for order in dict.fromkeys([tuple(import_order), tuple(run_order)]):
+    run_orders = (
+        sorted(import_order, key=partial(get_run_key, pattern))
+        for pattern in (FIRST_NUMBER, SEPARATE_NUMBERS)
+    )
+    for order in dict.fromkeys(map(tuple, [import_order, *run_orders])):
         is_new = [index >= stored_count for index in order]
         if ranges := _find_equal_ranges([keys[index] for index in order], is_new):
             others, group = sorted((order[item] for item in ranges), key=max)

@@ -1,5 +1,6 @@
 """The same rows must not enter a dataset or a job twice."""
 
+import contextlib
 import gzip
 from types import SimpleNamespace
 
@@ -125,8 +126,9 @@ def test_rerun_of_an_hour_is_refused_until_it_replaces_the_first_run(
     options = ReadOptions(time_column="time")
     stored = shared_client.import_files(unique_name, write_run("a", 2), options).partitions
     rerun = write_run("b", 3)
-    with pytest.raises(ConflictError, match=r"same 600 rows .* --replace"):
+    with pytest.raises(ConflictError, match=r"same 600 rows .* --replace") as error:
         shared_client.import_files(unique_name, rerun)
+    assert all(str(path) in str(error.value) for path in rerun)
     assert shared_client.get_dataset(unique_name).partitions == stored
     result = shared_client.import_files(unique_name, rerun, replace=True)
     assert [part.summary.row_count for part in result.partitions] == [200] * 3
@@ -167,3 +169,35 @@ def test_job_finds_shared_rows_that_were_read_with_other_time_options(
     else:
         shared_client.train_model(unique_name, names)
         assert shared_client.download_model(unique_name).metadata.row_count == 900
+
+
+def test_overwrite_by_a_rerun_with_fewer_files_is_refused(shared_client, tmp_path, unique_name):
+    def import_run(file_count):
+        parts = np.array_split(np.random.default_rng(file_count).permutation(600), file_count)
+        paths = [write_log(tmp_path / f"{index}.csv", part) for index, part in enumerate(parts)]
+        options = ReadOptions(time_column="time")
+        return shared_client.import_files(unique_name, paths, options, overwrite=True).partitions
+
+    remains = [part.identity for part in import_run(4)[2:]]
+    with pytest.raises(
+        ConflictError, match=f"delete NAME --partition {' --partition '.join(remains)}`"
+    ):
+        import_run(2)
+    shared_client.delete_partitions(unique_name, remains)
+    assert [part.summary.row_count for part in import_run(2)] == [300, 300]
+
+
+@pytest.mark.parametrize(("day", "is_refused"), [(2, True), (3, False)])
+def test_daily_tables_with_other_resolutions_are_distinct_if_their_days_are(
+    shared_client, tmp_path, unique_name, day, is_refused
+):
+    names = []
+    for index, (table_day, resolution) in enumerate([(1, "24h"), (2, "24h"), (day, "1h")]):
+        lines = (f"{key % 2},k{key},2026-01-0{table_day}T12:00:00\n" for key in range(100))
+        path = tmp_path / f"{index}.csv"
+        path.write_text("label,key,time\n" + "".join(lines) + "\n" * index)
+        names.append(f"{unique_name}-{index}")
+        options = ReadOptions(time_column="time", time_resolution=resolution)
+        shared_client.import_files(names[-1], path, options)
+    with pytest.raises(InvalidInputError) if is_refused else contextlib.nullcontext():
+        assert shared_client.train_model(unique_name, names).certified
