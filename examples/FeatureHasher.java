@@ -34,6 +34,13 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
         return features.stream().collect(Collectors.toMap(item -> Long.remainderUnsigned(item.key, modulus), Feature::value, Double::sum));
     }
 
+    /** Returns the untransformed value of a cell that must be a number. */
+    double convertNumber(Object cell, String name) {
+        var hasher = new FeatureHasher(Map.of(name, "number"), List.of(), List.of(), false, seed, modulus);
+        return hasher.hashColumn(Collections.singletonMap(name, cell), name).stream().findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("column " + name + " has no value")).value;
+    }
+
     List<Feature> hashColumn(Map<String, ?> row, String name) {
         try {
             return columnTypes.containsKey(name) ? hashCell(row.get(name), columnTypes.get(name), hashText(name, seed)).toList() : List.of();
@@ -48,7 +55,7 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
     }
 
     Stream<Feature> hashCell(Object cell, String type, long key) {
-        if (isMissing(cell)) return Stream.of();
+        if (isEmpty(cell)) return Stream.of();
         if (!isAccepted(cell, type)) throw new IllegalArgumentException("the " + cell.getClass().getSimpleName() + " " + cell + " is no " + type);
         String innerType = type.replaceFirst("^\\w+<(.*)>$", "$1");
         if (cell instanceof List<?> list) return IntStream.range(0, list.size()).boxed().flatMap(position ->
@@ -77,6 +84,12 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
     static boolean isMissing(Object cell) {
         if (cell instanceof Double || cell instanceof Float) return Double.isNaN(((Number) cell).doubleValue());
         return cell == null || "".equals(cell) || "\\N".equals(cell);
+    }
+
+    /** A cell without a value at any depth is missing in every type. */
+    static boolean isEmpty(Object cell) {
+        if (cell instanceof Map<?, ?> map) return isEmpty(map.values());
+        return cell instanceof Collection<?> cells ? cells.stream().allMatch(FeatureHasher::isEmpty) : isMissing(cell);
     }
 
     static boolean isAccepted(Object cell, String type) {

@@ -1,6 +1,9 @@
 import com.google.gson.*;
+import com.google.gson.stream.*;
+import java.io.*;
 import java.math.BigInteger;
 import java.util.*;
+import java.util.regex.Pattern;
 import java.util.stream.*;
 
 /** Finds the cell of each column in a raw row, with the rules for absent keys of docs/serving.md. */
@@ -15,6 +18,9 @@ final class RowFlattener {
         String text = reader.nextString();
         return text.matches("-?\\d+") ? new BigInteger(text) : (Number) Double.valueOf(text);
     }).create();
+    static final Pattern JSON_TOKEN = Pattern.compile(
+        "\"(?:[^\"\\\\\\x00-\\x1f]++|\\\\[\"\\\\/bfnrt]|\\\\u\\p{XDigit}{4})*+\"|[\\[\\]{}:, \t\r\n]"
+        + "|(?:true|false|null|NaN|-?Infinity|-?\\d[-+.eE\\d]*+)(?![-\\w])");
 
     final Specification specification;
     final Map<String, String> columnTypes = new HashMap<>();
@@ -73,30 +79,54 @@ final class RowFlattener {
                 map.forEach((key, value) -> entries.put(key, selectCell(value, name, path, innerType, mapIndex + 1)));
                 return entries;
             }
-            if (path.isEmpty()) return structNames.contains(name) ? null : cell;
+            if (path.isEmpty()) return hasTypedField(map, name) ? null : cell;
             if (columnTypes.getOrDefault(parent, "").contains("map<")) throw new IllegalArgumentException("column " + parent + " is both a map and a struct");
             return selectField(map, indexKeys(map), name, path, type, mapIndex);
         }
         if (path.isEmpty()) return cell;
-        if (isColumn(parent)) return null;
+        if (isColumn(parent) || FeatureHasher.isEmpty(cell)) return null;
         throw new IllegalArgumentException("column " + parent + " has " + cell + ", which has no field " + path);
     }
 
-    /** Without map_paths, the level that has the names of the fields is the struct. */
+    /** Without map_paths, the struct is the level of objects that has the names of the fields, within the maps that all their types have. */
     boolean isMap(Map<?, ?> cell, String name, String parent, int mapIndex) {
         if (mapPaths.containsKey(name)) return mapPaths.get(name).get(mapIndex).equals(parent);
-        if (!hasField(cell, parent)) return true;
-        if (hasField(cell.values(), parent)) throw new IllegalArgumentException("column " + parent + " has field names as keys at two levels");
-        return false;
+        String sharedType = listFields(parent).map(columnTypes::get).reduce((left, right) ->
+            left.equals(right) ? left : left.substring(0, Arrays.mismatch(left.toCharArray(), right.toCharArray()))).get();
+        // For each object of a level: true if it has a field, and false if it has an unknown key.
+        Map<Integer, List<Set<Boolean>>> levels = new HashMap<>();
+        List<?> objects = List.of(cell);
+        for (int depth = 0; depth <= Math.max(0, sharedType.split("map<", -1).length - 1 - mapIndex); depth++) {
+            List<Set<Boolean>> classes = objects.stream().map(item -> indexKeys((Map<?, ?>) item).keySet().stream()
+                .map(key -> isKnown(parent + "." + key)).collect(Collectors.toSet())).toList();
+            if (classes.stream().anyMatch(item -> item.contains(true))) levels.put(depth, classes);
+            objects = objects.stream().flatMap(item -> listElements(((Map<?, ?>) item).values())).toList();
+            if (!objects.stream().allMatch(Map.class::isInstance)) break;
+        }
+        if (levels.values().stream().anyMatch(classes -> classes.stream().noneMatch(item -> item.contains(false))))
+            levels.values().removeIf(classes -> classes.stream().anyMatch(item ->
+                item.contains(false) && !(specification.has_optional_columns && item.contains(true))));
+        if (levels.containsKey(0) && levels.size() > 1) throw new IllegalArgumentException("column " + parent + " has field names as keys at two levels");
+        return !levels.containsKey(0);
     }
+
+    static Stream<Object> listElements(Object cell) {
+        if (cell instanceof Collection<?> cells) return cells.stream().flatMap(RowFlattener::listElements);
+        return FeatureHasher.isMissing(cell) ? Stream.of() : Stream.of(cell);
+    }
+
+    Stream<String> listFields(String parent) { return columnTypes.keySet().stream().filter(name -> name.startsWith(parent + ".")); }
+
+    /** Returns whether cell is a struct of the model, as name may be in some of its files. */
+    boolean hasTypedField(Map<?, ?> cell, String name) {
+        return indexKeys(cell).keySet().stream().map(key -> name + "." + key)
+            .anyMatch(field -> columnTypes.containsKey(field) || listFields(field).findAny().isPresent());
+    }
+
+    boolean isKnown(String name) { return knownNames.contains(name) || structNames.contains(name); }
 
     /** A feature without a type may have been the placeholder of a struct. */
     boolean isColumn(String name) { return featureNames.contains(name) ? columnTypes.containsKey(name) : knownNames.contains(name); }
-
-    boolean hasField(Object cell, String parent) {
-        if (cell instanceof Collection<?> cells) return cells.stream().anyMatch(element -> hasField(element, parent));
-        return cell instanceof Map<?, ?> map && listUnknownKeys(map, parent + ".").size() < indexKeys(map).size();
-    }
 
     void refuseMisspellings(Map<?, ?> struct, String prefix, String path) {
         if (specification.hashing.positional_column_count != null) throw new IllegalArgumentException("the row has no column " + path);
@@ -107,13 +137,19 @@ final class RowFlattener {
     }
 
     List<String> listUnknownKeys(Map<?, ?> struct, String prefix) {
-        return indexKeys(struct).keySet().stream().filter(key -> !knownNames.contains(prefix + key) && !structNames.contains(prefix + key)).toList();
+        return indexKeys(struct).keySet().stream().filter(key -> !isKnown(prefix + key)).toList();
     }
 
+    /** Accepts what Python's json does. Gson accepts more even if it is strict, but not NaN and Infinity. */
     static Object parseJson(String text, String name) {
         try {
-            return GSON.fromJson(text, Object.class);
-        } catch (JsonParseException error) {
+            if (!JSON_TOKEN.matcher(text).replaceAll("").isEmpty()) throw new MalformedJsonException("a token is invalid");
+            var reader = new JsonReader(new StringReader(JSON_TOKEN.matcher(text).replaceAll(token ->
+                token.group().equals("NaN") ? "null" : token.group().endsWith("Infinity") ? token.group().replace("Infinity", "1e999") : "$0")));
+            Object cell = GSON.getAdapter(Object.class).read(reader);
+            if (reader.peek() != JsonToken.END_DOCUMENT) throw new MalformedJsonException("text follows the value");
+            return cell;
+        } catch (IOException | JsonParseException error) {
             throw new IllegalArgumentException("column " + name + " is not JSON", error);
         }
     }

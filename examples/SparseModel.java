@@ -68,10 +68,8 @@ public final class SparseModel {
     public double predictRow(Map<String, ?> row) {
         Map<String, Object> cells = flattener.flattenRow(row);
         double margin = intercept;
-        if (metadata.specification.offset_column() != null) {
-            margin += Double.parseDouble(String.valueOf(cells.get(metadata.specification.offset_column())));
-            if (!Double.isFinite(margin)) throw new IllegalArgumentException("the offset is not finite");
-        }
+        String offset = metadata.specification.offset_column();
+        if (offset != null) margin += hasher.convertNumber(cells.get(offset), offset);
         for (var feature : hasher.hashRow(cells).entrySet()) margin += getWeight(feature.getKey()) * feature.getValue();
         return metadata.objective.loss.equals("logistic") ? 1 / (1 + Math.exp(-margin)) : margin;
     }

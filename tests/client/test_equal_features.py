@@ -22,7 +22,13 @@ from dualgap.formats.readers import describe_source
 from dualgap.model.model_file import save_model
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.scoring.batch_scoring import MIN_BATCH_ROW_COUNT, predict_rows
-from tests.formats.comparison import create_model, predict_file, read_file
+from tests.formats.comparison import (
+    create_model,
+    create_table_model,
+    predict_file,
+    read_file,
+    remove_map_paths,
+)
 from tests.formats.java import compile_examples
 
 SEEDS = range(8)
@@ -183,6 +189,95 @@ def test_server_has_the_features_of_the_file(case, shared_client, unique_name):
             request = urllib.request.Request(f"{server.url}/v1/predict", body.encode(), headers)
             with urllib.request.urlopen(request) as response:
                 assert json.load(response)["predictions"] == expected
+
+
+def assert_rows_are_scored(rows, expected, model, predict_in_java, directory):
+    """None in expected stands for a refusal."""
+    save_model(path := directory / "model.sparse", model)
+    assert [predict_or_refuse(row, model) for row in rows] == pytest.approx(expected)
+    assert predict_in_java(rows, path) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("feature_columns", [(), ("site", "user", "page")])
+def test_model_without_map_paths_scores_unambiguous_rows(
+    feature_columns, predict_in_java, tmp_path
+):
+    text, text_map = pa.string(), pa.map_(pa.string(), pa.string())
+    types = {
+        "site": pa.struct({"id": text, "publisher": pa.struct({"id": text}), "ext": text_map}),
+        "user": pa.struct({"country": text, "attributes": text_map}),
+        "page": pa.struct({"query": text_map, "cookies": text_map}),
+    }
+    row = {
+        "site": {"id": "a", "publisher": {"id": "b"}, "ext": {"tier": "1"}},
+        "user": {"country": None, "attributes": {"country": "ch"}},
+        "page": {"query": {"query": "shoes"}, "cookies": {"theme": "dark"}},
+    }
+    columns = {name: pa.array([row[name]] * 2, types[name]) for name in row} | {"label": [1, 1]}
+    columns["user"] = pa.array([row["user"], {"country": "ch"}], types["user"])
+    model = create_table_model(tmp_path / "a", columns, feature_columns=feature_columns)
+    model, expected = remove_map_paths(model), predict_file(tmp_path / "a", model)[0]
+    assert_rows_are_scored([row, omit_nulls(row)], [expected] * 2, model, predict_in_java, tmp_path)
+    assert predict_table(pd.DataFrame([row]), model).tolist() == [expected]
+
+
+@pytest.mark.parametrize("has_map_paths", [False, True])
+@pytest.mark.parametrize("feature_columns", [("site", "history"), ("site", "history.spend")])
+def test_map_of_structs_in_a_frame_is_not_missing(has_map_paths, feature_columns, tmp_path):
+    rows = [{"site": "a", "history": {key: {"spend": 1.5}}, "label": 1} for key in ("x", "y")]
+    map_type = pa.map_(pa.string(), pa.struct({"spend": pa.float64()}))
+    columns = pd.DataFrame(rows).to_dict("list")
+    columns["history"] = pa.array(columns["history"], map_type)
+    model = create_table_model(tmp_path / "a", columns, feature_columns=feature_columns)
+    model = model if has_map_paths else remove_map_paths(model)
+    stored = model.metadata.specification
+
+    def import_frame(frame):
+        with save_frame(frame, None, lambda: stored) as path:
+            return model.predict(read_file(path, dataset_specification=stored)).tolist()
+
+    assert import_frame(pd.DataFrame(rows)) == pytest.approx(predict_file(tmp_path / "a", model))
+    for frame in pl.DataFrame(rows), pa.Table.from_pylist(rows):
+        with pytest.raises(InvalidInputError, match="but a map of structs"):
+            predict_table(frame, model)
+        with pytest.raises(InvalidInputError, match="but a map of structs"):
+            import_frame(frame)
+
+
+@pytest.mark.parametrize("feature_columns", [(), ("site", "site.category")])
+def test_object_for_a_scalar_column_is_refused(feature_columns, predict_in_java, tmp_path):
+    content = "label,site,site.category\n1,a,news\n"
+    model = create_table_model(tmp_path / "a.csv", content, feature_columns=feature_columns)
+    rows = [{"site": {"name": "a"}, "site.category": "news"}, {"site": {"name": "a"}}]
+    assert_rows_are_scored(rows, [None, None], model, predict_in_java, tmp_path)
+
+
+@pytest.mark.parametrize("empty", [{}, [], {"x": None}, [[]]])
+def test_field_without_values_is_missing_in_every_type(empty, predict_in_java, tmp_path):
+    cell = {"text": "a", "number": 0.5, "list": [7], "struct": {"x": 7}, "other": "b"}
+    model = create_table_model(tmp_path / "a", {"label": [1], "a": [cell]})
+    stored, expected = model.metadata.specification, predict_row({"a": {"other": "b"}}, model)
+    row = {"label": 1, "a": dict.fromkeys(cell, empty) | {"other": "b"}}
+    assert_rows_are_scored([row], [expected], model, predict_in_java, tmp_path)
+    for frame in pd.DataFrame([row]), pa.Table.from_pylist([row]):
+        assert predict_table(frame, model).tolist() == [expected]
+        with save_frame(frame, None, lambda: stored) as path:
+            assert predict_file(path, model) == [expected]
+            assert read_file(path, dataset_specification=stored).row_count == 1
+
+
+def test_java_parses_json_texts_and_offsets_like_python(predict_in_java, tmp_path):
+    columns = {"label": [1], "tags": [["a"]], "prices": [[0.5]], "base": [0.5]}
+    model = create_table_model(tmp_path / "a", columns, offset_column="base")
+    texts = "[a]", "['a']", '["a",]', '["a";"b"]', '["a"] 7', '["\t"]', "[NULL]", "[07]", " ", "#"
+    texts += '["a", NaN]', '["\\u00e4\\"$0 NaN", -7, null] ', "null", '"a"', "[Infinity]", "[7 7]"
+    rows = [{"base": 0, "tags": text} for text in texts]
+    rows += [{"base": 0, "prices": text} for text in ("[1.5e0, true]", "[1.]", "[-Infinity]")]
+    offsets = "1d", 1e31, True, False, "true", " 2.5 ", "0x1p3", "NaN", None, [], [1], 7, "1e2"
+    rows += [{"base": offset} for offset in offsets]
+    expected = [predict_or_refuse(row, model) for row in rows]
+    assert expected[0] is None and expected[-1] is not None
+    assert_rows_are_scored(rows, expected, model, predict_in_java, tmp_path)
 
 
 def test_java_scores_and_refuses_the_same_rows(case, predict_in_java):

@@ -3,6 +3,7 @@
 import dataclasses
 import io
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -96,6 +97,12 @@ def create_table_model(path, content, loss="squared", **options):
     specification = describe_source(path, options).specification
     scale = 1 if loss == "squared" else 1e-6
     return create_model(np.arange(MODULUS) * scale, loss, specification)
+
+
+def remove_map_paths(model):
+    """Return the model as release 0.4.0 stored it."""
+    specification = msgspec.structs.replace(model.metadata.specification, map_paths=msgspec.UNSET)
+    return create_model(model.weights, "squared", specification)
 
 
 def predict_file(path, model):

@@ -12,7 +12,7 @@ import pytest
 from dualgap import predict_row, predict_table
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.formats import parquet
-from dualgap.formats.readers import read_rows
+from dualgap.formats.readers import describe_source, read_rows
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.ingest.source_files import describe_file
 from dualgap.schema.specification import ReadOptions, merge_specifications
@@ -25,7 +25,19 @@ PLACEHOLDERS = [
     pa.nulls(1, pa.list_(pa.float64())),
     pa.nulls(1, MAPS.type),
     pa.array([""]),
+    pa.array([[]], pa.list_(pa.string())),
+    pa.array([[None]], pa.list_(pa.list_(pa.int64()))),
+    pa.array([{}], MAPS.type),
 ]
+NESTED_PLACEHOLDERS = [
+    pa.nulls(1, STRUCTS.type),
+    pa.array([{"os": None, "version": None}], pa.struct({"os": "string", "version": "int64"})),
+    pa.array([[]], pa.list_(STRUCTS.type)),
+    pa.array([{"k": None}], pa.map_(pa.string(), STRUCTS.type)),
+    pa.array([{"os": {}}], pa.struct({"os": MAPS.type})),
+]
+MAP_OF_STRUCTS = pa.array([{"k": {"os": "ios"}}], pa.map_(pa.string(), STRUCTS.type))
+STRUCT_OF_MAPS = pa.StructArray.from_arrays([MAPS], ["os"])
 
 
 @pytest.fixture(autouse=True)
@@ -70,6 +82,38 @@ def test_column_without_values_decides_nothing(cells, feature_columns):
         assert predict_table({"a": empty, "b": ["x"]}, model).tolist() == [missing], empty.type
 
 
+@pytest.mark.parametrize("feature_columns", [(), ("a", "b")])
+@pytest.mark.parametrize("cells", [["x"], [0.5], [[7]], MAPS, MAP_OF_STRUCTS, STRUCT_OF_MAPS])
+def test_later_struct_without_values_decides_nothing(cells, feature_columns):
+    stored = import_columns(cells, feature_columns=feature_columns)
+    model = create_index_model(stored)
+    missing = predict_row({"a": None, "b": "x"}, model)
+    for empty in NESTED_PLACEHOLDERS:
+        if "a" in stored.get_column_types() or "version" not in str(empty.type):
+            later = import_columns(empty, stored=stored, feature_columns=feature_columns)
+            assert later == stored, empty.type
+            assert predict_file(write_column(empty), model) == [missing], empty.type
+            assert predict_table({"a": empty, "b": ["x"]}, model).tolist() == [missing], empty.type
+
+
+def test_values_of_struct_fields_are_found_in_one_scan(monkeypatch):
+    fields = {f"text{index}": pa.nulls(2, pa.string()) for index in range(5)}
+    fields |= {f"float{index}": pa.nulls(2, pa.float64()) for index in range(5)}
+    fields["late"] = pa.array([None, 7])
+    cells = pa.StructArray.from_arrays(list(fields.values()), list(fields))
+    path = write_column(cells.take([0] * 2**16 + [1]))
+    scan_column, names = parquet.ParquetSource._scan_column, []
+
+    def record_scan(source, name, *arguments):
+        names.append(name)
+        return scan_column(source, name, *arguments)
+
+    monkeypatch.setattr(parquet.ParquetSource, "_scan_column", record_scan)
+    specification = describe_source(path, ReadOptions()).specification
+    assert specification.get_column_types() == {"a.late": "integer", "b": "string"}
+    assert names == ["a"]
+
+
 def test_value_after_the_first_rows_decides_the_type():
     specification = import_columns([None] * parquet.SAMPLE_ROW_COUNT + [7])
     assert specification.get_column_types()["a"] == "integer"
@@ -91,9 +135,9 @@ def test_change_between_a_struct_and_another_type_is_refused(other):
 
 
 def test_map_of_structs_cannot_become_a_struct_of_maps():
-    stored = import_columns(pa.array([{"k": {"os": "ios"}}], pa.map_(pa.string(), STRUCTS.type)))
+    stored = import_columns(MAP_OF_STRUCTS)
     with pytest.raises(ConflictError, match=r"'a\.os' has maps at \['a\.os'\]"):
-        import_columns(pa.StructArray.from_arrays([MAPS], ["os"]), stored=stored)
+        import_columns(STRUCT_OF_MAPS, stored=stored)
 
 
 @pytest.mark.parametrize("other", [MAPS, pa.array(["x"]), pa.array([["x"]])])

@@ -1,12 +1,11 @@
 """An omitted null is a missing cell at every depth, and a misspelled key is refused."""
 
-import msgspec
 import pyarrow as pa
 import pytest
 
 from dualgap import predict_row, predict_table
 from dualgap.errors import InvalidInputError
-from tests.formats.comparison import create_model, create_table_model
+from tests.formats.comparison import create_table_model, remove_map_paths
 
 ROW = {
     "site_id": "news",
@@ -105,9 +104,7 @@ def test_map_key_may_be_the_name_of_a_field(tmp_path):
         assert predict_row({"a": cell}, model) == expected[0]
         predictions.add(expected[0])
 
-        specification = model.metadata.specification
-        specification = msgspec.structs.replace(specification, map_paths=msgspec.UNSET)
-        earlier_model = create_model(model.weights, "squared", specification)
+        earlier_model = remove_map_paths(model)
         assert predict_row({"a": plain_cell}, earlier_model) == expected[2]
         with pytest.raises(InvalidInputError, match="field names as keys at two levels"):
             predict_row({"a": cell}, earlier_model)

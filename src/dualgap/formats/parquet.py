@@ -31,6 +31,7 @@ from dualgap.formats.tables.arrow_types import (
     has_values,
     list_map_paths,
     list_scalars,
+    list_texts,
     normalize_name,
     refuse_pandas_extension,
 )
@@ -39,13 +40,11 @@ from dualgap.formats.tables.cells import combine_chunks, convert_numbers
 from dualgap.formats.tables.columns import list_used_columns, validate_column_count
 from dualgap.formats.tables.frame_batches import COLUMN_ERRORS_KEY, refuse_invalid_columns
 from dualgap.formats.tables.kinds import ColumnKind
+from dualgap.formats.tables.nesting import TableNesting
 from dualgap.formats.tables.table_schema import TableSchema
 from dualgap.formats.tables.table_source import TableSource
 from dualgap.schema.column_types import nest_type
-from dualgap.schema.specification import (
-    FIRST_TYPED_VERSION,
-    find_changed_structs,
-)
+from dualgap.schema.specification import FIRST_TYPED_VERSION, list_parent_names
 
 BATCH_VALUE_COUNT = 2**22
 MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
@@ -227,16 +226,18 @@ class TableParquetSource(TableSource, ParquetSource):
     def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request, metadata, arrow_schema)
         known = request.known_specification
-        self._known_names = set(list_used_columns(known, True) if known.hashing else ())
-        self._empty_names = set[str]()
+        self._has_values: dict[str, bool] = {}
+        self._placeholders: dict[str, list[str]] = {}
         names = self._list_columns(arrow_schema)
         if request.hashing_version >= FIRST_TYPED_VERSION:
-            # A placeholder for a struct may have any type.
-            changed = find_changed_structs(self._parents, self._known_names)
-            structs = {parent for parent, _ in changed}.intersection(self._parents)
-            self._empty_names = {name for name in structs if not self.has_values(name)}
+            inferred_types = request.options.inferred_types or ()
+            self._nesting = TableNesting(arrow_schema, known, self.has_values, inferred_types)
+            owner = "the model" if request.model_specification else "the dataset"
+            self._nesting.refuse_changed_maps("the file", owner)
+            used_names = set(list_used_columns(known, True) if known.hashing else ())
+            self._placeholders = self._nesting.find_placeholders(used_names)
         self._classify_numbers = functools.cache(self._scan_numbers)
-        names = self._list_columns(arrow_schema) if self._empty_names else names
+        names = self._list_columns(arrow_schema) if self._placeholders else names
         self.resolve_columns(TableSchema(names, list(map(self._infer_kind, names)), True))
         refuse_invalid_columns(self._column_errors, self.used_names)
         parents = (self._parents[name] for name in self.used_names if name in self._parents)
@@ -292,10 +293,9 @@ class TableParquetSource(TableSource, ParquetSource):
         return super().convert_columns(dict(itertools.chain.from_iterable(fields)))
 
     def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:
-        types, sampled_names = {}, self._find_first_values(names)
-        for name in names:
-            if not (name in sampled_names or self.has_values(name)):
-                continue
+        types = {}
+        self._has_values |= dict.fromkeys(self._find_first_values(names), True)
+        for name in filter(self.has_values, names):
             containers, scalars = list_scalars(self._empty_columns[name], name)
             scalar_type = get_scalar_type(scalars.type)
             if scalar_type is None:
@@ -326,24 +326,45 @@ class TableParquetSource(TableSource, ParquetSource):
     def has_values(self, name: str) -> bool:
         if pa.types.is_null(list_scalars(self._empty_columns[name], name)[1].type):
             return False
-        return any(has_values(cells, name) for cells in self._scan_scalars(name))
+        if name not in self._has_values:
+            self._scan_values(name)
+        return self._has_values[name]
+
+    def _scan_values(self, name: str) -> None:
+        """Read until name has a value. A struct is read whole, so record all of its fields."""
+        parent, empty_names = self._parents[name], {name}
+        for cells in self._scan_column(parent):
+            for other, column in self._flatten_column(self._fields[parent], cells):
+                if other in self._has_values:
+                    continue
+                with contextlib.suppress(InvalidInputError):  # An unused one may be unsupported.
+                    if has_values(column, other):
+                        self._has_values[other] = True
+                    empty_names.add(other)
+            if name in self._has_values:
+                return
+        self._has_values = dict.fromkeys(empty_names, False) | self._has_values
+
+    def is_nested(self, name: str) -> bool:
+        return self._nesting.is_nested(name)
 
     def list_map_paths(self) -> Iterator[tuple[str, tuple[str, ...]]]:
-        for name in self._used_names:
-            yield from list_map_paths(self._fields[name].type, name)
+        for parent in self._used_names:
+            for name, paths in list_map_paths(self._fields[parent].type, parent):
+                if self._placeholders.keys().isdisjoint([name, *list_parent_names(name)]):
+                    yield name, paths
 
     def sample_texts(self, name: str) -> list[str]:
         if get_scalar_type(list_scalars(self._empty_columns[name], name)[1].type) != "string":
             return []
         for cells in self._scan_scalars(name, SAMPLE_ROW_COUNT):
-            contents = cells.drop_null().cast(pa.large_binary()).to_pylist()
-            return [content.decode(errors="replace") for content in contents]
+            return list_texts(cells)
         return []
 
     def _flatten_column(self, field: Any, cells: Any) -> Iterable[tuple[str, Any]]:
         if self.request.hashing_version < FIRST_TYPED_VERSION:
             return [(normalize_name(field.name), cells)]
-        return flatten_structs(field, cells, self._known_names, self._empty_names)
+        return flatten_structs(field, cells, self._placeholders)
 
     def _scan_scalars(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
         parent = self._parents[name]
@@ -379,6 +400,8 @@ class TableParquetSource(TableSource, ParquetSource):
     def _scan_numbers(self, name: str) -> Literal["none", "flags", "whole", "fractions"]:
         """Classify the values of a column of floats or decimals."""
         content: Literal["none", "flags", "whole"] = "none"
+        if name != self._parents[name] and not self.has_values(name):
+            return content
         for cells in self._scan_scalars(name):
             numbers = convert_numbers(cells, name)
             if pa.types.is_decimal(cells.type):

@@ -9,12 +9,21 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError, InvalidRowError
-from dualgap.formats.tables.arrow_types import flatten_structs, has_values, normalize_name
+from dualgap.formats.parquet import SAMPLE_ROW_COUNT
+from dualgap.formats.tables.arrow_types import (
+    flatten_structs,
+    has_values,
+    list_scalars,
+    list_texts,
+    normalize_name,
+)
+from dualgap.formats.tables.category_bytes import get_scalar_type
 from dualgap.formats.tables.cells import CONVERSION_ERRORS, combine_chunks
 from dualgap.formats.tables.columns import get_hashing, list_optional_columns
 from dualgap.formats.tables.frame_columns import convert_column, count_rows, list_frame_columns
 from dualgap.formats.tables.hashing import ObjectColumn, hash_columns
 from dualgap.formats.tables.model_columns import FieldKey, get_model_columns
+from dualgap.formats.tables.nesting import TableNesting, list_comparable_columns
 from dualgap.formats.tables.python_cells import convert_number, select_field
 from dualgap.migrations.hashing.legacy_keys import validate_column_spellings
 from dualgap.migrations.hashing.rows import convert_objects
@@ -24,7 +33,6 @@ from dualgap.runtime.parallel import count_cores, run_in_order
 from dualgap.schema.specification import (
     FIRST_TYPED_VERSION,
     FeatureSpecification,
-    find_changed_structs,
     require_same_nesting,
 )
 
@@ -82,7 +90,7 @@ def _select_fields(
     """Return the argument of hash_columns."""
     selected, flattened = {}, dict[Any, dict[str, Any]]()
     model_columns = get_model_columns(specification)
-    has_structs = get_hashing(specification).version >= FIRST_TYPED_VERSION
+    types = specification.get_column_types()
     for name, (key, path) in fields.items():
         column = columns[key]
         if isinstance(column, list) and name == specification.offset_column:
@@ -90,11 +98,12 @@ def _select_fields(
             selected[name] = pa.array([convert_number(x, name) for x in offsets], pa.float64())
         elif isinstance(column, list):
             selected[name] = ObjectColumn(column, path, model_columns)
-        elif not (path or (has_structs and name in model_columns.struct_names)):
+        elif not (path or (name in types and pa.types.is_nested(column.type))):
             selected[name] = combine_chunks(column)
         else:
             if key not in flattened:
-                flattened[key] = _flatten_column(key, combine_chunks(column), fields, specification)
+                names = {other for other, field in fields.items() if field.key == key}
+                flattened[key] = _flatten_column(key, combine_chunks(column), names, specification)
             if name in flattened[key]:
                 selected[name] = flattened[key][name]
             elif name not in list_optional_columns(specification):
@@ -108,13 +117,22 @@ def _flatten_column(
     key: Any, cells: Any, names: Collection[str], specification: FeatureSpecification
 ) -> dict[str, Any]:
     field = pa.field(str(key), cells.type)
-    columns = dict(flatten_structs(field, cells, names))
-    types = specification.get_column_types()
-    changed = {name for pair in find_changed_structs(columns, types) for name in pair}
-    empty = {name for name in changed & columns.keys() if not has_values(columns[name], name)}
-    present = columns.keys() - empty - specification.list_unread_columns()
-    require_same_nesting(present, types, "the table", "the model")
-    return dict(flatten_structs(field, cells, names, empty)) if empty else columns
+    columns = dict(flatten_structs(field, cells))
+
+    def has_column_values(name: str) -> bool:
+        return has_values(columns[name], name)
+
+    def sample_texts(name: str) -> list[str]:
+        scalars = list_scalars(columns[name][:SAMPLE_ROW_COUNT], name)[1]
+        return list_texts(scalars) if get_scalar_type(scalars.type) == "string" else []
+
+    nesting = TableNesting([field], specification, has_column_values)
+    nesting.refuse_changed_maps("the table", "the model")
+    present = list_comparable_columns(
+        columns, specification, names, has_column_values, nesting.is_nested, sample_texts
+    )
+    require_same_nesting(present, specification.get_column_types(), "the table", "the model")
+    return dict(flatten_structs(field, cells, nesting.find_placeholders(names)))
 
 
 def _list_columns(table: Any) -> list[tuple[Any, Any]]:

@@ -1,6 +1,6 @@
 """Reduces Arrow's types to scalars, lists and maps."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError
 from dualgap.schema.column_types import NULL_TEXT
-from dualgap.schema.specification import list_struct_fields
+from dualgap.schema.specification import list_parent_names
 
 LIST_TYPES = (
     pa.ListType,
@@ -137,27 +137,41 @@ def create_empty_array(cell_type: Any) -> Any:
 def has_values(cells: Any, name: str) -> bool:
     """Return whether a column without structs has a scalar that is not missing."""
     scalars = list_scalars(cells, name)[1]
+    if scalars.null_count == len(scalars):
+        return False
     if scalars.type not in TEXT_TYPES:
         return bool(scalars.is_null(nan_is_null=True).false_count)
     missing = pa.array([None, "", NULL_TEXT], scalars.type)
     return bool(pc.is_in(scalars, missing).false_count)
 
 
+def list_texts(scalars: Any) -> list[str]:
+    """Return the cells of a string or binary array that are not null."""
+    contents = scalars.drop_null().cast(pa.large_binary()).to_pylist()
+    return [content.decode(errors="replace") for content in contents]
+
+
 def flatten_structs(
-    field: Any, cells: Any, expected_names: Collection[str], empty_names: Collection[str] = ()
+    field: Any, cells: Any, placeholders: Mapping[str, Sequence[str]] | None = None
 ) -> Iterator[tuple[str, Any]]:
     """Yield the normalized name and the cells of each column that field consists of.
 
-    Cells of the null type, and the columns empty_names, which have no values, stand for all of
-    expected_names that a struct in their position has.
+    placeholders maps columns and structs without values to the columns of nulls that replace them.
     """
-    for name, column in _flatten_field(field, cells, normalize_name(field.name)):
-        is_empty = name in empty_names or pa.types.is_null(_get_innermost_type(column.type))
-        if is_empty and name not in expected_names:
-            fields, nulls = list_struct_fields(name, expected_names), pa.nulls(len(cells))
-            yield from [(other, nulls) for other in fields] or [(name, column)]
-        else:
+    root, replaced = normalize_name(field.name), set()
+    for name, column in _flatten_field(field, cells, root):
+        names = [*list_struct_parents(name, root)[::-1], name] if placeholders else ()
+        placeholder = next(filter((placeholders or {}).__contains__, names), None)
+        if placeholder is None:
             yield name, column
+        elif placeholders and placeholder not in replaced:
+            replaced.add(placeholder)
+            yield from dict.fromkeys(placeholders[placeholder], pa.nulls(len(cells))).items()
+
+
+def list_struct_parents(name: str, root: str) -> list[str]:
+    """Return the structs around name in the top-level column root, whose name may have dots."""
+    return [parent for parent in list_parent_names(name) if len(parent) >= len(root)]
 
 
 def _flatten_field(field: Any, cells: Any, name: str) -> Iterator[tuple[str, Any]]:
@@ -166,6 +180,8 @@ def _flatten_field(field: Any, cells: Any, name: str) -> Iterator[tuple[str, Any
         return
     cells = decode_cells(cells, name)
     if pa.types.is_struct(cells.type):
+        if not cells.type.num_fields:
+            yield name, pa.nulls(len(cells))
         for child, child_cells in zip(cells.type, cells.flatten(), strict=True):
             yield from _flatten_field(child, child_cells, f"{name}.{normalize_name(child.name)}")
         return

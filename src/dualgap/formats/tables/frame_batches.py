@@ -32,9 +32,11 @@ from dualgap.formats.tables.frame_columns import (
     count_rows,
     list_frame_columns,
 )
+from dualgap.formats.tables.model_columns import get_model_columns
 from dualgap.formats.tables.python_cells import (
     TEXT_CELL_TYPES,
     encode_cell,
+    is_empty_cell,
     is_list_cell,
     is_missing_cell,
     list_map_entries,
@@ -195,7 +197,7 @@ class _Converter:
         ]
         if not has_mapping and any(list_map_entries(cell) is None for cell in present):
             return "list"
-        if stored := self._find_stored_container(name, depth):
+        if stored := self._find_stored_container(present, name, depth):
             return stored if has_mapping or stored == "map" else "list"
         if not has_mapping:
             return "map" if any(map(len, present)) else "list"
@@ -204,16 +206,22 @@ class _Converter:
         )
         return "struct" if is_struct else "map"
 
-    def _find_stored_container(self, name: str, depth: int) -> str | None:
+    def _find_stored_container(self, cells: list[Any], name: str, depth: int) -> str | None:
         specification = self._get_specification()
         types, map_paths = specification.get_column_types(), specification.get_map_paths()
-        for column in [name] if name in types else list_struct_fields(name, map_paths):
-            containers = split_type(types[column])[0] if column in types else ()
+        for column in [name] if name in types else list_struct_fields(name, types):
+            containers = split_type(types[column])[0]
             container = containers[depth] if depth < len(containers) else None
             if column == name:
                 return container
-            if container == "map" and map_paths[column][containers[:depth].count("map")] == name:
-                return container
+            if container != "map":
+                continue
+            map_index = containers[:depth].count("map")
+            if column in map_paths:
+                return container if map_paths[column][map_index] == name else None
+            objects = [cell for cell in cells if isinstance(cell, Mapping)]
+            columns = get_model_columns(specification)
+            return container if columns.infer_struct_depth(objects, name, map_index) else None
         return None
 
 
@@ -221,7 +229,9 @@ def _split_fields(cells: list[Any], name: str) -> dict[str, list[Any]]:
     """Keys that have one normalized name are one field."""
     structs: list[Any] = [{} if cell is None else cell for cell in cells]
     if not {dict}.issuperset(map(type, structs)):
-        _require_container(structs, name, "struct", lambda cell: isinstance(cell, Mapping))
+        structs = _require_container(
+            structs, name, "struct", lambda cell: isinstance(cell, Mapping)
+        )
     keys = dict.fromkeys(itertools.chain.from_iterable(structs))
     validate_column_count(len(keys))
     fields: dict[str, list[Any]] = {}
@@ -240,21 +250,27 @@ def _list_items(cells: list[Any], name: str, container: str) -> list[Any]:
     """Return the elements or the entries of each cell."""
     items = [() if cell is None else cell for cell in cells]
     if container == "map":
-        _require_container(items, name, container, lambda cell: list_map_entries(cell) is not None)
+        items = _require_container(
+            items, name, container, lambda cell: list_map_entries(cell) is not None
+        )
         return list(map(list_map_entries, items))
     if not {list, tuple, np.ndarray}.issuperset(map(type, items)):
-        _require_container(items, name, container, lambda cell: is_list_cell(cell, False))
+        items = _require_container(items, name, container, lambda cell: is_list_cell(cell, False))
     return items
 
 
 def _require_container(
     cells: list[Any], name: str, container: str, is_valid: Callable[[Any], bool]
-) -> None:
-    for cell in itertools.filterfalse(is_valid, cells):
+) -> list[Any]:
+    """Return cells, with an empty container for each cell of another type that has no value."""
+    invalid = list(itertools.filterfalse(is_valid, cells))
+    for cell in itertools.filterfalse(is_empty_cell, invalid):
         raise InvalidInputError(
             f"column {name!r} has a cell of the type {type(cell).__name__}; expected a {container} "
             "in every row, or list it in --ignore-columns"
         )
+    empty: Any = {} if container == "struct" else ()
+    return [cell if is_valid(cell) else empty for cell in cells] if invalid else cells
 
 
 def _concatenate_lists(lists: list[Any], name: str) -> Any:

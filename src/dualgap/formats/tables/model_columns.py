@@ -14,7 +14,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.formats.tables.arrow_types import normalize_name
 from dualgap.formats.tables.columns import get_hashing, list_optional_columns, list_used_columns
 from dualgap.formats.text import quote_text
-from dualgap.migrations.hashing.map_paths import infer_is_map
+from dualgap.migrations.hashing.map_paths import count_shared_maps, infer_struct_depth
 from dualgap.schema.specification import (
     FIRST_TYPED_VERSION,
     FeatureSpecification,
@@ -52,6 +52,8 @@ class ModelColumns:
             *(specification.extra_columns.list_names() if specification.extra_columns else ()),
         }
         self.struct_names = {name for item in self._known_names for name in list_parent_names(item)}
+        self._typed_structs = {name for item in self._types for name in list_parent_names(item)}
+        self._count_maps = functools.cache(functools.partial(count_shared_maps, types=self._types))
         self.find_struct_field = functools.lru_cache(maxsize=256)(self._find_struct_field)
 
     def find_row_fields(self, keys: Iterable[Any]) -> dict[str, FieldKey]:
@@ -100,12 +102,26 @@ class ModelColumns:
         parent = _get_parent_name(name, path)
         if name in self._map_paths:
             return self._map_paths[name][map_index] == parent
+        return self.infer_struct_depth([cell], parent, map_index) != 0
 
-        def has_field(keys: Iterable[Any]) -> bool:
-            index = _index_keys(keys)
-            return len(self._list_unknown_keys(index, f"{parent}.")) < len(index)
+    def infer_struct_depth(
+        self, objects: Sequence[Mapping[Any, Any]], name: str, map_index: int
+    ) -> int | None:
+        """Count the maps around the struct name within objects, which are in map_index maps."""
 
-        return infer_is_map(cell, parent, has_field)
+        def classify_keys(keys: Iterable[Any]) -> set[bool]:
+            return {not self._list_unknown_keys([key], f"{name}.") for key in _index_keys(keys)}
+
+        max_depth = max(0, self._count_maps(name) - map_index)
+        is_optional = bool(self._optional_names)
+        return infer_struct_depth(objects, name, max_depth, classify_keys, is_optional)
+
+    def has_typed_field(self, cell: Mapping[Any, Any], name: str) -> bool:
+        """Return whether cell is a struct of the model, as name may be in some of its files."""
+        return name in self._typed_structs and any(
+            f"{name}.{key}" in self._types or f"{name}.{key}" in self._typed_structs
+            for key in _index_keys(cell)
+        )
 
     def _find_struct_field(self, keys: Sequence[Any], name: str, path: str) -> FieldKey | None:
         if "map<" in self._types.get(parent := _get_parent_name(name, path), ""):

@@ -55,7 +55,7 @@ def convert_number(cell: Any, name: str) -> float:
             raise ValueError
         number = float(cell)
     except (TypeError, ValueError, OverflowError):
-        if str(cell).lower() in MISSING_NUMBERS:
+        if str(cell).lower() in MISSING_NUMBERS or is_empty_cell(cell):
             return math.nan
         number = float(convert_numbers(create_array(cell, name), name)[0])
     if number > MAX_MAGNITUDE or number < -MAX_MAGNITUDE:
@@ -101,6 +101,7 @@ def list_features(
             columns
             and (path or (container != "map" and name in columns.struct_names))
             and isinstance(cell, Mapping)
+            and (path or columns.has_typed_field(cell, name))
             and (
                 container != "map"
                 or not columns.is_map(cell, name, path, containers[:depth].count("map"))
@@ -120,7 +121,7 @@ def list_features(
                 element_key = hash_position(b"%d" % position, key) if is_positional else key
                 yield from visit_cell(element, element_key, depth + 1, path)
         elif container or path:
-            if not (_is_missing_text(cell) or (columns and columns.is_in_column(name, path))):
+            if not (is_empty_cell(cell) or (columns and columns.is_in_column(name, path))):
                 expected_type = nest_type(containers[depth:], "struct" if path else scalar_type)
                 refuse_cell(cell, name, expected_type)
         elif scalar_type == "number":
@@ -167,8 +168,9 @@ def encode_cell(cell: Any, name: str, scalar_type: str) -> bytes:
             return bytes(cell)
     if is_missing_cell(cell):
         return b""
-    integer = _convert_to_integer(cell, scalar_type)
-    return refuse_cell(cell, name, scalar_type) if integer is None else str(integer).encode()
+    if (integer := _convert_to_integer(cell, scalar_type)) is not None:
+        return str(integer).encode()
+    return b"" if is_empty_cell(cell) else refuse_cell(cell, name, scalar_type)
 
 
 def refuse_cell(cell: Any, name: str, column_type: str) -> NoReturn:
@@ -223,8 +225,21 @@ def is_missing_cell(cell: Any) -> bool:
     return cell is None or type(cell).__name__ in NULL_TYPE_NAMES
 
 
-def _is_missing_text(cell: Any) -> bool:
+def is_missing_text(cell: Any) -> bool:
     return isinstance(cell, str | bytes) and (not cell or cell in (NULL_TEXT, NULL_TEXT.encode()))
+
+
+def is_empty_cell(cell: Any) -> bool:
+    """Return whether cell has no value at any depth, so that it is missing in every type."""
+    pending = [cell]
+    while pending:
+        if is_list_cell(cell := pending.pop(), False):
+            pending.extend(cell)
+        elif isinstance(cell, Mapping):
+            pending.extend(cell.values())
+        elif not (is_missing_cell(cell) or is_missing_text(cell)):
+            return False
+    return True
 
 
 def is_list_cell(cell: Any, is_ordered: bool) -> bool:
@@ -246,7 +261,7 @@ def list_map_entries(cell: Any) -> Any:
 
 
 def parse_json_cell(text: str | bytes, name: str, column_type: str) -> Any:
-    if _is_missing_text(text):
+    if is_missing_text(text):
         return None
     try:
         cell = json.loads(text)
