@@ -75,8 +75,9 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         ("--extra-label-columns", "other labels that an import stores; they are never features"),
         ("--attribute-columns", "columns whose values an import stores, for --where"),
     ):
+        parse_columns = _split_feature_columns if option == "--feature-columns" else _split_columns
         tables.add_argument(
-            option, metavar="COLUMNS", type=_split_columns, action="extend", help=description
+            option, metavar="COLUMNS", type=parse_columns, action="extend", help=description
         )
     tables.add_argument(
         "--cross",
@@ -171,6 +172,13 @@ def reject_file_options(arguments: argparse.Namespace, *allowed_names: str) -> N
             f"{', '.join(rejected)} applies only to FILE arguments; "
             "for a dataset, pass it to `dualgap import`"
         )
+
+
+def _split_feature_columns(text: str) -> list[str]:
+    """An empty list would equal an omitted option, which makes every column a feature."""
+    if not (columns := _split_columns(text)):
+        raise argparse.ArgumentTypeError(f"{text!r} lists no column")
+    return columns
 
 
 def _split_columns(text: str) -> list[str]:

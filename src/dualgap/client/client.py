@@ -27,7 +27,10 @@ from dualgap.client.datasets.submissions import find_job, submit_with_sources
 from dualgap.client.datasets.table_mirrors import get_snapshot
 from dualgap.client.datasets.worker_sources import WorkerFiles
 from dualgap.client.jobs import (
+    NamedSpecification,
+    adapt_holdout_specification,
     add_condition_columns,
+    combine_features,
     create_job_options,
     get_certified_version,
     refuse_sampled_extra_label,
@@ -46,10 +49,8 @@ from dualgap.runtime.output_files import validate_model_suffix
 from dualgap.schema.conditions import RowQuery, parse_conditions
 from dualgap.schema.durations import parse_duration
 from dualgap.schema.specification import (
-    DEFAULT_LABEL_COLUMN,
     FeatureSpecification,
     ReadOptions,
-    TargetColumns,
 )
 from dualgap.storage.placement import GetServerSet
 from dualgap.transport.calls import Reply, Request
@@ -585,36 +586,31 @@ class Client:
         return options
 
     def _add_job_specification(self, options: ReadOptions, job: JobOptions) -> ReadOptions:
-        """The validation dataset supplies the features, but not the targets of sparse rows."""
-        model = job.model if job.warm_start else None
-        options = self._add_specification(options, job.datasets, model)
-        if job.datasets or not job.validation_dataset:
-            return options
-        training = options.dataset_specification or FeatureSpecification()
-        holdout = self._add_specification(options, [job.validation_dataset]).dataset_specification
-        if holdout and (holdout.target_columns or training.target_columns):
-            targets = training.target_columns or TargetColumns(DEFAULT_LABEL_COLUMN, None)
-            holdout = structs.replace(holdout, target_columns=targets)
-        if holdout and training.vector_column and not holdout.vector_column:
-            holdout = structs.replace(holdout, vector_column=training.vector_column)
-        return structs.replace(options, dataset_specification=holdout)
+        """Read files like the job's datasets, or else like its holdout and its warm start."""
+        stored = combine_features(self._list_specifications(job.datasets))
+        if job.warm_start and not stored:
+            stored = self._find_model_specification(job.model)
+        stored = stored or options.dataset_specification
+        if not job.datasets and job.validation_dataset:
+            for holdout in self._list_specifications([job.validation_dataset]):
+                stored = adapt_holdout_specification(holdout, stored)
+        return structs.replace(options, dataset_specification=stored)
 
-    def _add_specification(
-        self, options: ReadOptions, datasets: Iterable[str], model: str | None = None
-    ) -> ReadOptions:
-        """Read files like the first of datasets that exists, or else like model's rows."""
+    def _list_specifications(self, datasets: Iterable[str]) -> list[NamedSpecification]:
+        """Omit the datasets that do not exist."""
+        specifications = []
         for name in datasets:
             with suppress(NotFoundError):
-                return structs.replace(
-                    options, dataset_specification=self.get_dataset(name).specification
-                )
-        if model is not None:
-            with delay_forks():
-                from dualgap.checkpoints.stored_models import read_weight_index
+                specifications.append((f"dataset {name!r}", self.get_dataset(name).specification))
+        return specifications
 
-            with suppress(NotFoundError):
-                version = self.get_version(model)
-                self._connection.blobs.server_set = self._send_read(GetServerSet())
-                index = self._run_coroutine(read_weight_index(self._connection.blobs, version))
-                return structs.replace(options, dataset_specification=index.specification)
-        return options
+    def _find_model_specification(self, model: str) -> FeatureSpecification | None:
+        with delay_forks():
+            from dualgap.checkpoints.stored_models import read_weight_index
+
+        with suppress(NotFoundError):
+            version = self.get_version(model)
+            self._connection.blobs.server_set = self._send_read(GetServerSet())
+            index = self._run_coroutine(read_weight_index(self._connection.blobs, version))
+            return index.specification
+        return None

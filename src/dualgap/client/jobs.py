@@ -12,7 +12,15 @@ from dualgap.model.losses import LOSS_PROPERTIES
 from dualgap.protocol.records import Job, JobOptions, Version
 from dualgap.protocol.validation import parse_options
 from dualgap.rows.value_matches import report_unmatched_values
-from dualgap.schema.specification import ReadOptions
+from dualgap.schema.specification import (
+    DEFAULT_LABEL_COLUMN,
+    FeatureSpecification,
+    ReadOptions,
+    TargetColumns,
+    merge_specifications,
+)
+
+NamedSpecification = tuple[str, FeatureSpecification]
 
 MIN_RELATIVE_GAP, SUGGESTED_RELATIVE_GAP = 1e-6, 1e-4
 
@@ -33,6 +41,36 @@ def _convert_numpy_value(value: Any) -> Any:
     if not hasattr(value, "tolist"):
         raise InvalidInputError(f"invalid job options: {value!r} is not a number, text or list")
     return value.tolist()
+
+
+def combine_features(specifications: Sequence[NamedSpecification]) -> FeatureSpecification | None:
+    """Return the first specification, with the optional columns and crosses of the others."""
+    if not specifications:
+        return None
+    (owner, first), *others = specifications
+    if not (first.hashing and any(item.has_optional_columns for _, item in specifications)):
+        return first
+    label = first.get_label_column()
+    selected = [(name, item.select_label(label)) for name, item in others]
+    merged = merge_specifications([(owner, first), *selected])
+    return msgspec.structs.replace(merged, delimiter=first.delimiter or merged.delimiter)
+
+
+def adapt_holdout_specification(
+    holdout: NamedSpecification, training: FeatureSpecification | None
+) -> FeatureSpecification:
+    """The holdout adds features to training, but does not decide its weights or sparse labels."""
+    replace = msgspec.structs.replace
+    merged = combine_features([holdout, *([("the model", training)] if training else [])])
+    training = training or FeatureSpecification()
+    assert merged
+    if merged.hashing and training.hashing:
+        hashing = replace(merged.hashing, weight_column=training.hashing.weight_column)
+        merged = replace(merged, hashing=hashing)
+    if merged.target_columns or training.target_columns:
+        targets = training.target_columns or TargetColumns(DEFAULT_LABEL_COLUMN, None)
+        merged = replace(merged, target_columns=targets)
+    return replace(merged, vector_column=merged.vector_column or training.vector_column)
 
 
 def add_condition_columns(read_options: ReadOptions, options: JobOptions) -> ReadOptions:

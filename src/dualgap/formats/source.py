@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.files.locations import Location, find_partition_values
 from dualgap.lake.snapshots import LakeFile
+from dualgap.rows.feature_presence import FeaturePresence
 from dualgap.rows.normalization import find_out_of_range, find_row, normalize_rows
 from dualgap.rows.sparse_rows import Rows
 from dualgap.schema.limits import MAX_FEATURE_COUNT
@@ -131,6 +132,7 @@ class Batch:
     position_count: int
     groups: Any = None
     cells: tuple[Mapping[str, Any], bool] | None = None
+    presence: FeaturePresence | None = None  # Set for the rows of an import with typed columns.
 
 
 class Chunk(NamedTuple):

@@ -216,8 +216,9 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         stored = self.request.known_specification.target_columns
         if not stored:
             return TargetColumns(DEFAULT_LABEL_COLUMN, None)
+        fallbacks = () if self.request.model_specification else (DEFAULT_LABEL_COLUMN,)
         present = self._fields.keys() - self.request.stored_roles.first_label_columns
-        labels = (name for name in (stored.label_column, DEFAULT_LABEL_COLUMN) if name in present)
+        labels = (name for name in (stored.label_column, *fallbacks) if name in present)
         return TargetColumns(
             next(labels, stored.label_column),
             stored.weight_column if stored.weight_column in self._fields else None,

@@ -12,6 +12,7 @@ from dualgap.ingest.import_planning import PartitionPlan
 from dualgap.ingest.importer import BlockRun, PartitionWriter, Segment, write_part
 from dualgap.ingest.parser_pool import ParseReplies, ParseResult
 from dualgap.protocol.records import Partition
+from dualgap.rows.feature_presence import encode_presence, merge_presence
 from dualgap.rows.row_identity import decode_sketch, encode_sketch, merge_digests, merge_sketches
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.storage.blob_client import BlobClient
@@ -66,11 +67,13 @@ async def write_file(
         return part.result
 
     results = await gather_results(map(add_part, range(part_count)))
+    presence = await run_blocking(merge_presence, [result.presence for result in results])
     return replace(
         await writer.write_block_list(),
         invalid_row_count=sum(result.invalid_row_count for result in results),
         stated_feature_count=results[-1].stated_feature_count,
         unterminated_length=results[-1].unterminated_length,
+        feature_presence=encode_presence(presence) if presence else msgspec.UNSET,
     )
 
 

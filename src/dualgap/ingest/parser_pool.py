@@ -19,6 +19,7 @@ from dualgap.files.locations import parse_location
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.ingest.importer import Segment
 from dualgap.lake.snapshots import TableListing
+from dualgap.rows.feature_presence import FeaturePresence
 from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.schema.specification import ReadOptions
 from dualgap.storage.digests import Digest
@@ -82,6 +83,7 @@ class ParseResult(NamedTuple):
     invalid_row_count: int
     stated_feature_count: int
     unterminated_length: int
+    presence: FeaturePresence | None
 
 
 class ParseFile(Request[Segment | ParseResult], frozen=True, tag=True):

@@ -18,6 +18,7 @@ from dualgap.formats.readers import (
     MAX_THREAD_COUNT,
     describe_source,
     open_source,
+    read_batches,
     read_revision,
     read_source,
 )
@@ -32,8 +33,9 @@ from dualgap.ingest.importer import Segment
 from dualgap.ingest.parser_pool import ParseResult
 from dualgap.ingest.segments import encode_segments
 from dualgap.rows.blocks import split_into_blocks
+from dualgap.rows.feature_presence import merge_presence
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts, count_sample
-from dualgap.rows.sparse_rows import EMPTY_ROWS
+from dualgap.rows.sparse_rows import EMPTY_ROWS, Rows
 from dualgap.runtime.parallel import run_in_order
 from dualgap.schema.specification import (
     DEFAULT_VECTOR_COLUMN,
@@ -223,14 +225,22 @@ def encode_file(
     source.specification = plan.earlier_specification or source.specification
     if plan.source.part_count > 1:
         source.part = range(*plan.source.part_bounds[part_index : part_index + 2])
-    yield from encode_segments(read_source(source, thread_count), plan, dictionary, thread_count)
+    presence = None
+
+    def read_part() -> Iterator[Rows]:
+        nonlocal presence
+        for batch in read_batches(source, thread_count):
+            presence = merge_presence([presence, batch.presence])
+            yield batch.rows
+
+    yield from encode_segments(read_part(), plan, dictionary, thread_count)
     path = parse_location(format_location(path))
     if not file.lake_file and (  # The data files of a table are immutable.
         inspect_file(path, file.name) != file or plan.source.revision != read_revision(path)
     ):
         raise InvalidInputError(f"{path} was modified during the import")
     yield ParseResult(
-        source.invalid_row_count, options.feature_count or 0, source.unterminated_length
+        source.invalid_row_count, options.feature_count or 0, source.unterminated_length, presence
     )
 
 

@@ -50,14 +50,24 @@ def validate_dataset(
     if any(part.negative_sampling_rate != 1 for part in dataset.partitions):
         require_sampling_support(loss)
     # Only the scoring of files can omit the features that a model lacks.
-    stored = set(map(dataset.get_specification, dataset.partitions))
-    features = {names for item in stored for names in item.list_typed_features()}
-    if unknown := sorted(features - specification.list_typed_features()):
+    if unknown := sorted(dataset.list_present_features() - specification.list_typed_features()):
         raise ConflictError(
             f"dataset {name!r} has features of {'; '.join(map(','.join, unknown))}, which had no "
             "values in training, and in stored rows would get the weights of other features; "
             "import its files into a new dataset whose --feature-columns and --cross omit these, "
             "or evaluate the files"
+        )
+
+
+def _require_model_label(name: str, dataset: Dataset, specification: FeatureSpecification) -> None:
+    """For tables, validate_dataset compares the labels."""
+    targets = dataset.specification.target_columns
+    label_column = specification.get_label_column()
+    if targets and specification.target_columns and targets.label_column != label_column:
+        raise ConflictError(
+            f"dataset {name!r} has the label column {targets.label_column!r}, but the model has "
+            f"{label_column!r}; import it with that column in --label-column or "
+            f"--extra-label-columns, or evaluate with --label-column {targets.label_column}"
         )
 
 
@@ -76,10 +86,13 @@ async def evaluate_dataset(
     retry_timeout: float,
     query: RowQuery = ALL_ROWS_QUERY,
     cached_keys: Mapping[str, bytes] | None = None,
+    *,
+    is_validated: bool = False,
 ) -> tuple[BlockMetrics, Conditions]:
     """Also return the values of the conditions that no row has.
 
-    cached_keys has the keys of each worker's cached blocks, by node id.
+    cached_keys has the keys of each worker's cached blocks, by node id. is_validated is set for
+    the holdout of a job, whose submission has called validate_dataset.
     """
     if not workers:
         raise UnavailableError("the cluster has no live worker")
@@ -100,7 +113,9 @@ async def evaluate_dataset(
     selected = selection.replace_partitions(partitions)
     if label_column is not None:  # Any label of the dataset may be compared with the predictions.
         selected = replace(selected, specification=selected.specification.select_label(model_label))
-    validate_dataset(name, selected, index.specification, index.objective.loss)
+    if not is_validated:
+        _require_model_label(name, selected, index.specification)
+        validate_dataset(name, selected, index.specification, index.objective.loss)
     block_lists = list(await read_block_lists(blobs, partitions))
     blocks = enumerate_blocks(partitions, block_lists, dataset.min_interval)
     queries, query_indices = dict[BlockQuery, int](), list[int]()

@@ -9,6 +9,7 @@ from dualgap.errors import ConflictError
 from dualgap.lake.snapshots import Snapshot
 from dualgap.model.losses import Loss
 from dualgap.protocol.default_gap import NOMINAL_GAP
+from dualgap.rows.feature_presence import TIME_SELECTOR, Feature, Predicates, list_present_features
 from dualgap.rows.row_filter import RowFilter
 from dualgap.rows.row_identity import RowIdentity
 from dualgap.rows.summary import RowSummary
@@ -94,6 +95,7 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     hashes the file's entry in the log, its deletes and its columns' names instead of the content.
 
     byte_digest hashes the file's bytes alone, if its directories or chosen columns decide its rows.
+    feature_presence is an encoded FeaturePresence. Release 0.4.0 and a job's plan store none.
 
     A job with a selection has the selected rows of each partition under that partition's identity.
     Its selection_key then hashes the stored block list and the RowFilter, and value_matches tells
@@ -120,6 +122,7 @@ class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):
     is_data_file: bool | msgspec.UnsetType = msgspec.UNSET
     value_matches: tuple[ValueMatches, ...] | msgspec.UnsetType = msgspec.UNSET
     byte_digest: Digest | msgspec.UnsetType = msgspec.UNSET
+    feature_presence: bytes | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def workers(self) -> tuple[str, ...] | None:
@@ -158,6 +161,7 @@ class Dataset(msgspec.Struct, frozen=True):
     --window, if it is known. column_history is recorded only with --feature-columns.
 
     With snapshot, the partitions are all of its data files that have unexpired rows.
+    selected_features is set for a job's selection, to the features that its rows have.
     """
 
     record_version: ClassVar[int] = 4
@@ -170,6 +174,7 @@ class Dataset(msgspec.Struct, frozen=True):
     snapshot: Snapshot | None = None
     window_seconds: int | None = None
     column_history: ColumnHistory = ColumnHistory()
+    selected_features: tuple[Feature, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def require_complete_snapshot(self, name: str, kept: Sequence[Partition]) -> None:
         if self.snapshot and 0 < len(kept) < len(self.partitions):
@@ -181,6 +186,25 @@ class Dataset(msgspec.Struct, frozen=True):
     def get_specification(self, partition: Partition) -> FeatureSpecification:
         """Return one with the columns and crosses that partition was read with."""
         return self.earlier_specifications.get(partition.options_digest, self.specification)
+
+    def list_present_features(self, predicates: Predicates | None = None) -> set[Feature]:
+        """Return the columns and crosses of the unexpired rows that meet predicates.
+
+        A partition without feature_presence counts as having all that it was read with.
+        """
+        if self.selected_features is not msgspec.UNSET:
+            return set(self.selected_features)
+        predicates = dict(predicates or {})
+        if (min_interval := self.min_interval) is not None:
+            predicates[TIME_SELECTOR] = lambda interval: interval >= min_interval
+        partitions = [part for part in self.partitions if part.summary.row_count]
+        stored = {self.get_specification(part) for part in partitions if not part.feature_presence}
+        features = {names for item in stored for names in item.list_typed_features()}
+        typed_features = self.specification.list_typed_features()
+        for encoded in dict.fromkeys(part.feature_presence for part in reversed(partitions)):
+            if encoded and not features >= typed_features:
+                features |= list_present_features(encoded, predicates, features)
+        return features
 
     def extend_specification(self, merged: FeatureSpecification) -> "Dataset":
         """merged is the result of merge_specifications for an import."""

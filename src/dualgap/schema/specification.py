@@ -58,6 +58,8 @@ class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
     local_date_columns are those of categorical_columns that had dates in a local format.
     extra_label_columns has a model's label if that was an extra one, whose cells may be empty.
     first_label_columns then has the label by which negatives were sampled, except in release 0.4.0.
+    string_columns have the type string once they have a value. untrained_crosses are those that a
+    model omits because none of its rows had them, and that a warm start on files still reads.
     """
 
     ignored_columns: tuple[str, ...] = ()
@@ -65,6 +67,8 @@ class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
     local_date_columns: tuple[str, ...] = ()
     extra_label_columns: tuple[str, ...] = ()
     first_label_columns: tuple[str, ...] = ()
+    string_columns: tuple[str, ...] = ()
+    untrained_crosses: tuple[tuple[str, ...], ...] = ()
 
 
 class TargetColumns(msgspec.Struct, frozen=True):
@@ -100,8 +104,9 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     are unset until a sparse Parquet file decides them. delimiter is that of the last text table
     for which it was stated or that had no header. Other files may have another one.
 
-    column_types omits the columns that have had no value. has_backslash_escapes is set once a text
-    table has shown Spark's dialect, which then applies to files that fit both dialects.
+    column_types omits the columns that have had no value, and in a model those without an entry in
+    its training rows. has_backslash_escapes is set once a text table has shown Spark's dialect,
+    which then applies to files that fit both dialects.
 
     map_paths has each typed column that is nested in both structs and maps, with the start of its
     name at each of its maps. JSON has objects for both, and the type does not order them.
@@ -146,9 +151,8 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
         selected = replace(self, extra_columns=msgspec.UNSET, stated_roles=merge_roles(roles))
         if hashing := self.hashing:
             ignored = {*roles.ignored_columns, *extra_columns.labels, hashing.label_column} - {name}
-            features = {column for names in hashing.list_features() for column in names}
             types = self.get_column_types()
-            unused = set(extra_columns.attributes) - features
+            unused = set(extra_columns.attributes) - self.list_feature_columns()
             return replace(
                 selected,
                 hashing=replace(hashing, label_column=name),
@@ -159,6 +163,36 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
         if targets := self.target_columns:
             return replace(selected, target_columns=replace(targets, label_column=name))
         return selected
+
+    def select_features(self, features: set[tuple[str, ...]]) -> "FeatureSpecification":
+        """Return that of a model whose training rows have entries of only these features.
+
+        The index of any other feature has no weight, or that of a feature that it collides with.
+        """
+        if not (hashing := self.hashing) or features >= self.list_typed_features():
+            return self
+        replace, columns = msgspec.structs.replace, {name for names in features for name in names}
+        types = {name: item for name, item in self.column_types or () if name in columns}
+        # Without optional columns, all rows were read with each cross, and a model must list it.
+        untrained = tuple(
+            cross
+            for cross in (hashing.crosses if self.has_optional_columns else ())
+            if cross not in features and columns.issuperset(cross)
+        )
+        crosses = tuple(cross for cross in hashing.crosses if cross not in untrained)
+        return replace(
+            self,
+            hashing=replace(hashing, crosses=crosses),
+            stated_roles=merge_roles(self.stated_roles, StatedRoles(untrained_crosses=untrained)),
+            column_types=sort_column_types(types),
+            map_paths=tuple(item for item in self.map_paths or () if item[0] in types)
+            or msgspec.UNSET,
+        )
+
+    def list_feature_columns(self) -> set[str]:
+        """Return the columns that are features or in a cross."""
+        features = self.hashing.list_features() if self.hashing else set()
+        return {name for names in features for name in names}
 
     def get_column_types(self) -> dict[str, str]:
         return dict(self.column_types or ())
@@ -267,6 +301,7 @@ def merge_specifications(
     """
     (owner, merged), *others = specifications
     for name, other in others:
+        merged, other = _omit_attribute_types(merged, other), _omit_attribute_types(other, merged)
         merged = _adopt_numeric_columns(_adopt_columns(merged, other), other)
         require_same_specification(other, merged, name, owner)
         require_same_nesting(other.get_column_types(), merged.get_column_types(), name, owner)
@@ -358,6 +393,18 @@ def require_separate_labels(specification: FeatureSpecification) -> None:
                 f"column {name!r} cannot be both an extra label and {roles[name]}; to change the "
                 "role of a stored column, import into a new dataset"
             )
+
+
+def _omit_attribute_types(
+    specification: FeatureSpecification, other: FeatureSpecification
+) -> FeatureSpecification:
+    """No stored entry depends on an attribute's type, so the type of a new feature replaces it."""
+    if not specification.extra_columns or specification.hashing == other.hashing:
+        return specification
+    added = other.list_feature_columns() - specification.list_feature_columns()
+    added.intersection_update(other.get_column_types())
+    types = {name: item for name, item in specification.column_types or () if name not in added}
+    return msgspec.structs.replace(specification, column_types=sort_column_types(types))
 
 
 def _adopt_columns(
@@ -470,8 +517,13 @@ def require_same_specification(
             f"the vector column is {actual.vector_column!r}, expected {expected.vector_column!r}"
         )
     else:
+        actual, expected = (
+            _omit_attribute_types(actual, expected),
+            _omit_attribute_types(expected, actual),
+        )
         actual, expected = _adopt_columns(actual, expected), _adopt_columns(expected, actual)
         actual = _adopt_numeric_columns(actual, expected)
+        expected = _adopt_numeric_columns(expected, actual)
         fields = _list_fields(actual)
         difference = "; ".join(
             _describe_difference(name, fields[name], value)

@@ -54,7 +54,8 @@ def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
         cells = _select_fields({key: columns[key][batch] for key in columns}, fields, specification)
         try:
             validate_column_spellings(cells, model)
-            return model.predict(hash_columns(cells, specification, np.zeros(batch.stop - start)))
+            rows, _ = hash_columns(cells, specification, np.zeros(batch.stop - start))
+            return model.predict(rows)
         except InvalidRowError as error:
             raise InvalidInputError(f"row index {start + error.row_index}: {error}") from None
 

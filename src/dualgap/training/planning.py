@@ -80,6 +80,10 @@ def create_plan(
     """A file in two datasets counts once. offset_bins, if any, replace those of all the rows."""
     specification, partitions = _list_partitions(options, datasets)
     weightings = compute_weightings(options, datasets, partitions)
+    if start is not None:
+        _validate_warm_start(options, specification, start.model)
+    features = (datasets[name].list_present_features() for name in options.datasets)
+    specification = specification.select_features({names for item in features for names in item})
     rows = _JobRows(specification, partitions, interval_summaries, offset_bins)
     previous, inherited = start.plan if start else None, None
     if previous is not None and not _has_obsolete_correction(previous):
@@ -120,7 +124,6 @@ def _create_weighted_plan(
             f"features={feature_count}, but the rows need {summary.feature_count} features"
         )
     if start is not None:
-        _validate_warm_start(options, specification, start.model)
         feature_count = max(feature_count, start.model.feature_count)
     shard_count = _count_shards(estimate_column_count([summary]), server_count)
     kept_count = previous.problem.shard_count if previous else 0
@@ -248,7 +251,9 @@ def _remove_sketches(partition: Partition) -> Partition:
     identity = partition.row_identity and replace(
         partition.row_identity, anchors=b"", overlap_keys=None
     )
-    return replace(partition, summary=summary, row_identity=identity, byte_digest=UNSET)
+    return replace(
+        partition, summary=summary, row_identity=identity, byte_digest=UNSET, feature_presence=UNSET
+    )
 
 
 def _has_obsolete_correction(plan: Plan) -> bool:

@@ -1,14 +1,17 @@
 """Translates a label column and conditions into a RowFilter for each partition of a dataset."""
 
-from functools import cached_property
+from collections.abc import Callable
+from functools import cached_property, partial
 
 import msgspec
 from msgspec.structs import replace
 
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.records import Dataset, Partition
+from dualgap.rows.feature_presence import ATTRIBUTE_KIND, LABEL_KIND, Selector
 from dualgap.rows.row_filter import Condition, RowFilter, list_value_keys
 from dualgap.rows.sampling import ClassLabels
+from dualgap.schema.attribute_values import compute_value_key
 from dualgap.schema.conditions import Conditions, format_conditions
 from dualgap.schema.specification import ExtraColumns
 from dualgap.storage.digests import Digest, compute_digest
@@ -80,13 +83,29 @@ class DatasetSelection:
 
     def replace_partitions(self, partitions: tuple[Partition, ...]) -> Dataset:
         """Return the dataset of the selected rows, which partitions have."""
-        return replace(self.dataset, specification=self.specification, partitions=partitions)
+        selected = replace(self.dataset, specification=self.specification, partitions=partitions)
+        if self.has_all_rows:
+            return selected
+        predicates: dict[Selector, Callable[..., bool]] = {
+            (ATTRIBUTE_KIND, column): partial(_has_key, set(keys), self._types.get(column))
+            for column, keys in self._values.items()
+        }
+        if self._extra_label:
+            predicates[LABEL_KIND, self._extra_label] = bool
+        identities = {part.identity for part in partitions if part.summary.row_count}
+        stored = tuple(part for part in self.dataset.partitions if part.identity in identities)
+        features = replace(self.dataset, partitions=stored).list_present_features(predicates)
+        return replace(selected, selected_features=tuple(sorted(features)))
 
     @cached_property
     def _class_labels(self) -> ClassLabels:
         class_labels = find_partition_classes(self.dataset.partitions, "logistic")
         assert class_labels
         return class_labels
+
+
+def _has_key(keys: set[bytes], column_type: str | None, value: bytes) -> bool:
+    return compute_value_key(value, column_type) in keys
 
 
 def compute_selection_key(partition: Partition, row_filter: RowFilter | None) -> Digest:

@@ -95,4 +95,5 @@ class PartitionRepair:
             row_identity=written.row_identity,
             dictionary=written.dictionary,
             interval_row_counts=written.interval_row_counts,
+            feature_presence=written.feature_presence,
         )

@@ -29,6 +29,7 @@ async def validate_candidate(term: Term, job: Job) -> None:
         datasets[name],
         RETRY_TIMEOUT,
         cached_keys=term.list_cached_keys(),
+        is_validated=True,
     )
     head = None
     with term.writer.hold_write_sequence() as write_sequence:

@@ -258,7 +258,7 @@ def _select_features(
             )
         names &= candidates
         names |= stored_names - schema.list_replaced_structs(request.known_specification)
-        crosses.update(hashing.crosses)
+        crosses.update(hashing.crosses, request.stored_roles.untrained_crosses)
     absent_numeric = schema.absent_names.intersection(stored.numeric_columns if stored else ())
     numeric = names.intersection([*hashing.numeric_columns, *absent_numeric])
     return msgspec.structs.replace(
@@ -290,7 +290,8 @@ def _find_stated_roles(
     kinds = dict(zip(schema.names, schema.kinds, strict=True))
     dates = (name for name in listed if kinds.get(name) == "local_date")
     categorical = hashing.categorical_columns if options.numeric_columns else tuple(listed)
-    return StatedRoles(tuple(ignored), categorical, tuple(dates))
+    strings = schema.find_columns(options.string_columns, "--string-columns")
+    return StatedRoles(tuple(ignored), categorical, tuple(dates), string_columns=tuple(strings))
 
 
 def _require_same_layout(

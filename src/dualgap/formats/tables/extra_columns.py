@@ -22,11 +22,12 @@ from dualgap.migrations.hashing.categories import format_category
 from dualgap.migrations.hashing.cells import encode_texts
 from dualgap.rows.packed import layout
 from dualgap.rows.sparse_rows import Attribute, Rows
+from dualgap.schema.attribute_values import decode_value
 from dualgap.schema.column_types import NULL_TEXT
 from dualgap.schema.limits import MAX_MAGNITUDE
 from dualgap.schema.specification import ExtraColumns, FeatureSpecification, merge_extra_columns
 
-MAX_ATTRIBUTE_BYTE_COUNT = 255
+MAX_ATTRIBUTE_BYTE_COUNT, UUID_BYTE_COUNT = 255, 16
 # A block also has the label and the time.
 MAX_EXTRA_COLUMN_COUNT = min(layout.MAX_LABEL_COUNT, layout.MAX_ATTRIBUTE_COUNT) - 1
 
@@ -171,6 +172,18 @@ def _decode_scalars(cells: Any, name: str, option: str) -> Any:
     return cells
 
 
+def _format_binary_uuids(cells: Any) -> Any:
+    """Give the 16 bytes of a UUID the text that its group has in a dataset."""
+    if cells.type not in (pa.binary(), pa.large_binary(), pa.binary(UUID_BYTE_COUNT)):
+        return cells
+    encoded = cells.dictionary_encode()
+    values = [
+        decode_value(value).encode() if len(value) == UUID_BYTE_COUNT else value
+        for value in encoded.dictionary.to_pylist()
+    ]
+    return pa.array(values, pa.binary()).take(encoded.indices)
+
+
 def encode_groups(
     columns: Mapping[str, Any],
     name: str | None,
@@ -192,8 +205,8 @@ def encode_groups(
         texts, positions = encoded.dictionary.cast(pa.binary()), encoded.indices.to_numpy()
         texts = pc.if_else(pc.equal(texts, NULL_TEXT.encode()), b"", texts).view(pa.string())
     else:
-        distinct, positions = encode_texts(cells, name, version=2)
         is_text = cells.type == pa.binary()
+        distinct, positions = encode_texts(_format_binary_uuids(cells), name, version=2)
         names = (
             text if is_text and is_fractional(text) else format_category(text, version=2)
             for text in distinct.to_pylist()

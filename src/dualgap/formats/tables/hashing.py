@@ -66,18 +66,35 @@ def hash_columns(
     weights: NDArray[np.float64] | None = None,
     class_labels: tuple[float, float] | None = None,
     has_decimal_comma: bool = False,
-) -> Rows:
-    """Convert Arrow arrays of equal length, keyed by normalized name. Collisions are summed."""
+) -> tuple[Rows, dict[tuple[str, ...], Field]]:
+    """Convert Arrow arrays of equal length, keyed by normalized name. Collisions are summed.
+
+    Also return the result of hash_fields, which is empty without column types.
+    """
     hashing, base_margins = specification.hashing, None
     assert hashing
     if name := specification.offset_column:
         base_margins = convert_required_numbers(columns[name], name, has_decimal_comma)
     if hashing.version < FIRST_TYPED_VERSION:
         entries = hash_legacy_columns(columns, hashing, len(labels), has_decimal_comma)
-        return normalize_rows(*entries, labels, weights, class_labels, base_margins)[0]
-    fields = [field for _, field in hash_fields(columns, specification, has_decimal_comma)]
+        return normalize_rows(*entries, labels, weights, class_labels, base_margins)[0], {}
+    fields = dict(hash_fields(columns, specification, has_decimal_comma))
     targets = convert_targets(labels, weights, base_margins)
-    return create_rows(merge_fields(fields, len(labels), hashing.modulus), targets, class_labels)
+    merged = merge_fields(list(fields.values()), len(labels), hashing.modulus)
+    return create_rows(merged, targets, class_labels), fields
+
+
+def flag_present_rows(fields: Mapping[tuple[str, ...], Field]) -> dict[tuple[str, ...], Flags]:
+    """Tell for each field which rows have an entry of it."""
+    flags, scalar_offsets = {}, None
+    for names, (offsets, _, values) in fields.items():
+        is_entry = values.astype(bool, copy=False)
+        if offsets is scalar_offsets or (np.diff(offsets) == 1).all():
+            flags[names], scalar_offsets = is_entry[offsets[0] : offsets[-1]], offsets
+        else:
+            counts = offsets if is_entry.all() else np.append(0, is_entry.cumsum())[offsets]
+            flags[names] = np.diff(counts) > 0
+    return flags
 
 
 def hash_fields(

@@ -19,10 +19,11 @@ from dualgap.formats.tables.columns import (
     resolve_specification,
 )
 from dualgap.formats.tables.extra_columns import add_extra_columns, convert_targets, encode_groups
-from dualgap.formats.tables.hashing import hash_columns
+from dualgap.formats.tables.hashing import flag_present_rows, hash_columns
 from dualgap.formats.tables.table_schema import TableSchema, strip_leading_zeros
 from dualgap.formats.tables.times import convert_times
 from dualgap.formats.text import quote_text
+from dualgap.rows.feature_presence import tabulate_presence
 from dualgap.schema.column_types import (
     MISSING_NUMBERS,
     NULL_TEXT,
@@ -73,6 +74,10 @@ class TableSource(Source):
         known = dict(request.options.inferred_types or ())
         known |= request.known_specification.get_column_types()
         strings = self._schema.find_columns(request.options.string_columns, "--string-columns")
+        stored_types = request.known_specification.get_column_types()
+        strings.update(
+            name for name in request.stored_roles.string_columns if name not in stored_types
+        )
         stated = dict.fromkeys(strings, "string") | dict.fromkeys(hashing.numeric_columns, "number")
         names = {*hashing.numeric_columns, *hashing.categorical_columns}
         names.update(list_crossed_columns(hashing))
@@ -165,7 +170,7 @@ class TableSource(Source):
             names = self.hashing.label_column, self.hashing.weight_column
             labels, weights = convert_targets(columns, *names, self.request, has_decimal_comma)
         class_labels = self.request.class_labels
-        rows = hash_columns(
+        rows, fields = hash_columns(
             columns, self.specification, labels, weights, class_labels, has_decimal_comma
         )
         if event_time := self.specification.event_time:
@@ -177,4 +182,11 @@ class TableSource(Source):
         group_type = types.get(self._group_column or "")
         groups = encode_groups(columns, self._group_column, weights, group_type)
         cells = (columns, has_decimal_comma) if self.keeps_cells else None
-        return Batch(rows, 0, row_count, groups, cells)
+        presence = None
+        is_typed = self.hashing.version >= FIRST_TYPED_VERSION
+        if is_typed and rows.row_count and not self.request.model_specification:
+            kept = slice(None) if weights is None else weights > 0
+            flags = {names: item[kept] for names, item in flag_present_rows(fields).items()}
+            extra_columns = self.specification.extra_columns or NO_EXTRA_COLUMNS
+            presence = tabulate_presence(flags, rows, extra_columns)
+        return Batch(rows, 0, row_count, groups, cells, presence)

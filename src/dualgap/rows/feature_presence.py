@@ -1,0 +1,145 @@
+"""Records which columns and crosses have an entry in which rows of a partition.
+
+Stored entries have no column, so only the parser can tell. A job or an evaluation selects rows by
+their selectors: the interval, each attribute, and whether each extra label is present.
+"""
+
+import zlib
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.rows.sparse_rows import Rows
+from dualgap.schema.specification import ExtraColumns
+
+Feature = tuple[str, ...]  # A cross, or one column.
+Selector = tuple[str, str]  # The kind of a column, and its name.
+SelectorValue = bytes | int
+Predicates = Mapping[Selector, Callable[..., bool]]
+# For each group of rows with equal values, a bit for each feature that one of the rows has.
+PresenceTable = dict[tuple[SelectorValue, ...], bytes]
+
+TIME_SELECTOR: Selector = "time", ""
+LABEL_KIND, ATTRIBUTE_KIND = "label", "attribute"
+# It bounds the size of a dataset's record, which has the tables of all partitions.
+MAX_GROUP_COUNT = 1024
+
+
+class FeaturePresence(msgspec.Struct, frozen=True, array_like=True):
+    """tables groups the rows by no selector, by each one, and by all of them.
+
+    A table with more than MAX_GROUP_COUNT groups is omitted.
+    """
+
+    features: tuple[Feature, ...]
+    tables: dict[tuple[Selector, ...], PresenceTable]
+
+
+def tabulate_presence(
+    row_flags: Mapping[Feature, NDArray[np.bool_]], rows: Rows, columns: ExtraColumns
+) -> FeaturePresence:
+    """row_flags tells for each feature which of rows, which are not empty, have an entry of it."""
+    selectors = _index_selectors(rows, columns)
+    group_indices, first_rows = np.zeros(rows.row_count, np.int64), np.zeros(1, np.int64)
+    for values, indices in selectors.values():
+        if len(values) > 1:
+            code_type = np.min_scalar_type(len(first_rows) * len(values))  # Permits a radix sort.
+            codes = (group_indices * len(values) + indices).astype(code_type)
+            _, first_rows, group_indices = np.unique(codes, return_index=True, return_inverse=True)
+    group_flags = np.zeros((len(row_flags), len(first_rows)), bool)
+    for flags, target in zip(row_flags.values(), group_flags, strict=True):
+        if len(target) == 1 or flags.all():
+            target[:] = flags.any()
+        else:
+            target[group_indices.compress(flags)] = True
+    masks = np.packbits(group_flags.T, axis=1, bitorder="little")
+
+    tables = {}
+    for names in dict.fromkeys([(), *zip(selectors), tuple(selectors)]):
+        if len(names) > 1 and len(masks) > MAX_GROUP_COUNT:
+            continue
+        codes = selectors[names[0]][1][first_rows] if len(names) == 1 else np.arange(len(masks))
+        _, groups, positions = np.unique(
+            codes * bool(names), return_index=True, return_inverse=True
+        )
+        if len(groups) <= MAX_GROUP_COUNT:
+            merged = np.zeros((len(groups), masks.shape[1]), np.uint8)
+            np.bitwise_or.at(merged, positions, masks)
+            tables[names] = {
+                tuple(selectors[name][0][selectors[name][1][row]] for name in names): mask.tobytes()
+                for row, mask in zip(first_rows[groups].tolist(), merged, strict=True)
+            }
+    return FeaturePresence(tuple(row_flags), tables)
+
+
+def _index_selectors(
+    rows: Rows, columns: ExtraColumns
+) -> dict[Selector, tuple[Sequence[SelectorValue], NDArray[np.integer]]]:
+    """Return each selector's values, and the index of each row's value."""
+    selectors = dict[Selector, tuple[Sequence[SelectorValue], NDArray[np.integer]]]()
+    if rows.times is not None:
+        intervals = np.unique(rows.times)
+        selectors[TIME_SELECTOR] = intervals.tolist(), intervals.searchsorted(rows.times)
+    for name, labels in zip(columns.labels, rows.extra_labels, strict=True):
+        selectors[LABEL_KIND, name] = (0, 1), (~np.isnan(labels)).view(np.uint8)
+    for name, attribute in zip(columns.attributes, rows.attributes, strict=True):
+        selectors[ATTRIBUTE_KIND, name] = attribute
+    return selectors
+
+
+def merge_presence(parts: Iterable[FeaturePresence | None]) -> FeaturePresence | None:
+    """Return that of all parts of one file. None stands for a part without rows."""
+    known = [part for part in parts if part]
+    if not known:
+        return None
+    first, *others = known
+    assert all(part.features == first.features for part in others)
+    tables = {}
+    for names in (key for key in first.tables if all(key in part.tables for part in others)):
+        table = dict(first.tables[names])
+        for values, mask in (item for part in others for item in part.tables[names].items()):
+            if (earlier := table.setdefault(values, mask)) != mask:
+                table[values] = _unite_masks([earlier, mask]).to_bytes(len(mask), "little")
+        if len(table) <= MAX_GROUP_COUNT:
+            tables[names] = table
+    return FeaturePresence(first.features, tables)
+
+
+def encode_presence(presence: FeaturePresence) -> bytes:
+    """Omit each table whose groups all have the same features, because it excludes none."""
+    tables = {
+        names: dict(sorted(table.items()))
+        for names, table in presence.tables.items()
+        if not names or len(set(table.values())) > 1
+    }
+    content = msgspec.msgpack.encode(FeaturePresence(presence.features, tables))
+    return zlib.compress(content)
+
+
+def list_present_features(
+    encoded: bytes, predicates: Predicates, skipped: set[Feature]
+) -> set[Feature]:
+    """Return the features, other than skipped, of the rows whose selectors meet predicates.
+
+    The result may have further ones if a table that the predicates need was omitted.
+    """
+    presence = msgspec.msgpack.decode(zlib.decompress(encoded), type=FeaturePresence)
+    bits = sum(1 << index for index, item in enumerate(presence.features) if item not in skipped)
+    for names, table in presence.tables.items():
+        tests = [(index, predicates[key]) for index, key in enumerate(names) if key in predicates]
+        if bits and (tests or not names):
+            bits &= _unite_masks(
+                mask
+                for values, mask in table.items()
+                if all(test(values[index]) for index, test in tests)
+            )
+    return {item for index, item in enumerate(presence.features) if bits >> index & 1}
+
+
+def _unite_masks(masks: Iterable[bytes]) -> int:
+    bits = 0
+    for mask in masks:
+        bits |= int.from_bytes(mask, "little")
+    return bits
