@@ -12,6 +12,7 @@ from dualgap.consensus.stored_record import ROOT_KEY
 from dualgap.errors import ConflictError
 from dualgap.protocol import api
 from dualgap.runtime.retries import retry_unavailable
+from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.records import decode_record
 from tests.simulation.cluster import Cluster, Machine
 from tests.simulation.network import MemoryNetwork
@@ -127,18 +128,32 @@ class BranchOperator(Operator):
         restore_disks(backup)
         self.cluster.metadata.revisions = store_backup
 
+    async def restore_all_but_a_replica(self, commit_count):
+        """Like restore_servers. Return the omitted server, which has the newest root."""
+        backups = await self._commit_after_backup(self.servers, commit_count)
+        request = FindBlobs([self.read_record().pointer.digest], includes_recoverable=False)
+        replies = [await self._network.call(item.node_id, request, 5.0) for item in self.servers]
+        omitted = self.servers[[bool(reply) for reply in replies].index(True)]
+        await self.replace_store(backups[1], self.servers)
+        restore_disks({key: item for key, item in backups[0].items() if key not in omitted.disks})
+        return omitted
+
     async def restore_servers(self, restored, commit_count, paused=()):
         """Back up, commit, and restore etcd and only some servers."""
+        backup, revisions = await self._commit_after_backup(restored, commit_count)
+        for server in paused:
+            server.loop.pause_count += 1
+        await self.replace_store(revisions, [item for item in self.servers if item not in paused])
+        restore_disks(backup)
+
+    async def _commit_after_backup(self, restored, commit_count):
         await self.start_machines(self.machines)
         await self.commit_drains(True)
         await self.stop_machines(self.machines)
         backup, revisions = copy_disks(restored), self.cluster.metadata.revisions[-1:]
         await self.start_machines(self.machines)
         await self.commit_drains(*[False] * commit_count)
-        for server in paused:
-            server.loop.pause_count += 1
-        await self.replace_store(revisions, [item for item in self.servers if item not in paused])
-        restore_disks(backup)
+        return backup, revisions
 
     async def replace_store(self, revisions, running_servers):
         await self.stop_machines(self.other_machines + running_servers)

@@ -189,13 +189,15 @@ def test_idle_follower_does_not_wait_for_replaced_witnesses_after_a_loss_of_etcd
 @pytest.mark.parametrize("decision", ["restore", "keep_commits"])
 def test_restore_that_omits_the_directory_of_one_witness_is_not_undone(server_count, decision):
     operator = BranchOperator(server_count)
-    omitted, *restored = operator.servers
 
     async def restore_backup():
-        await operator.restore_servers(restored, commit_count=1)
+        omitted = await operator.restore_all_but_a_replica(commit_count=1)
+        restored = [server for server in operator.servers if server is not omitted]
         await operator.start_machines(operator.servers)
         await operator.start_machines(operator.other_machines)
-        with pytest.raises(UnavailableError, match="If a backup was restored, stop server-0,"):
+        with pytest.raises(
+            UnavailableError, match=f"If a backup was restored, stop {omitted.node_id},"
+        ):
             await operator.send_request(api.ListDatasets(), 10.0)
         await operator.stop_machines([omitted] if decision == "restore" else restored)
         if decision == "restore":

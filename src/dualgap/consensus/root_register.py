@@ -88,6 +88,7 @@ class RootRegister:
         self._metadata = metadata
         self._blobs = blobs
         self._lost_ids: set[str] = set()  # Declarations that wait, until a record is acknowledged.
+        self._undrained_ids: set[str] = set()  # The servers of the newest root, committed or not.
         self._witness_records = WitnessClient(blobs)
         self._selector = WitnessSelector()
         self._next_change_time = float("-inf")
@@ -196,6 +197,7 @@ class RootRegister:
             new_ids = {item.node_id for item in servers} - {item.node_id for item in record.members}
             return sorted(new_ids.intersection(node_ids)) if record.is_unanimous else []
 
+        self._undrained_ids = {item.node_id for item in server_set.servers if not item.is_draining}
         if list_missing_ids():
             with contextlib.suppress(UnavailableError):
                 await self._adapt_unanimous_witnesses(self._newest_acknowledged, server_set)
@@ -266,6 +268,9 @@ class RootRegister:
             current = self._acknowledged_record or await self._recover_record()
             if current.witnesses != base.witnesses:
                 return
+            # server_set may precede a commit that ends a drain, and relies on that server.
+            drained_ids = {item.node_id for item in server_set.servers if item.is_draining}
+            server_set = server_set.apply_drains(drained_ids - self._undrained_ids)
             if record := adapt_witnesses(current, server_set, witness_records):
                 if await self._commit_record(current, record):
                     node_ids = [witness.node_id for witness in record.witnesses]
