@@ -3,17 +3,20 @@
 import contextlib
 import gzip
 import shutil
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from dualgap import Client
-from dualgap.client.datasets import imports
+from dualgap.client.datasets import imports, partition_repair
+from dualgap.ingest.damaged_partitions import find_damaged_partitions
 from dualgap.protocol.records import BlockList
 from dualgap.storage.blob_messages import FindBlobs
-from dualgap.storage.records import decode_record
+from dualgap.storage.records import EncodedRecord, decode_record
 from tests.client.problems import write_partitions
 from tests.faults.lost_blobs import (
     list_copies,
@@ -113,6 +116,46 @@ def test_importing_a_file_again_restores_its_partition(tmp_path, lost_blob):
         wait_for_repair(client)
         train_and_audit(client, "model")
         assert not client.import_files("rows", paths).restored
+
+
+def test_import_stores_a_lost_record_that_the_leader_has_cached(tmp_path):
+    paths = write_partitions(tmp_path / "input", 2)
+    with open_cluster(tmp_path, 1) as (cluster, client, (server,)):
+        client.import_files("rows", paths)
+        expected = client.get_dataset("rows")
+        with stop_nodes(cluster, [server]):
+            erase_copies(server, EncodedRecord.create(expected).digest)
+        wait_until(lambda: client.get_status().missing_blob_count == 1, "a scrub and a scan")
+        assert len(client.import_files("rows", paths).skipped) == 2
+        cluster.restart_nodes(
+            [node.node_id for node in cluster.nodes if node.role == "coordinator"]
+        )
+        assert client.get_dataset("rows") == expected
+
+
+def test_import_restores_the_rows_of_a_dead_server_that_still_counts_as_live(tmp_path, monkeypatch):
+    async def find_with_dead_server(blobs, *arguments, **options):
+        """All blobs of the first import were on a server that refuses connections."""
+        (server,) = blobs.server_set.servers
+        servers = server, replace(server, node_id="dead", address=dead_address)
+        stale = SimpleNamespace(
+            network=blobs.network,
+            server_set=replace(blobs.server_set, servers=servers),
+            get_available_blobs=blobs.get_available_blobs,
+        )
+        return await find_damaged_partitions(stale, *arguments, **options)
+
+    paths = write_partitions(tmp_path / "input", 1)
+    with open_cluster(tmp_path, 1) as (cluster, client, (server,)), socket.socket() as dead_socket:
+        dead_socket.bind(("127.0.0.1", 0))
+        dead_address = f"127.0.0.1:{dead_socket.getsockname()[1]}"
+        (stored,) = client.import_files("rows", paths).added
+        with stop_nodes(cluster, [server]):
+            erase_copies(server, stored.block_list)
+        wait_until(lambda: client.get_status().missing_blob_count == 1, "a scrub and a scan")
+        monkeypatch.setattr(partition_repair, "find_damaged_partitions", find_with_dead_server)
+        assert client.import_files("rows", paths).restored
+        train_and_audit(client, "model")
 
 
 def test_importing_the_files_again_reproduces_a_lost_dictionary(tmp_path):

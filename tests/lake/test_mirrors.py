@@ -156,7 +156,7 @@ def test_window_labels_and_attributes_apply(shared_client, unique_name, path, on
 def test_unchanged_file_is_read_only_to_restore_its_partition(
     shared_client, unique_name, path, monkeypatch, on_workers
 ):
-    async def report_damage(_, partitions):
+    async def report_damage(_, partitions, needs_confirmation):
         return [(part, None) for part in partitions]
 
     def import_table():

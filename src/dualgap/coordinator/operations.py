@@ -170,7 +170,8 @@ class Operations:
                 expired_files=expired_files,
             )
         updated = replace(updated, column_history=request.column_history or updated.column_history)
-        if updated != dataset:
+        # An unchanged record is stored too, because the cache can hide that it is lost.
+        if updated.partitions or updated != dataset:
             await self._store_dataset(request, updated, request.write_sequence)
         else:
             await self._commit_request(request, lambda root: root)

@@ -75,12 +75,18 @@ class DurabilityCheck:
 
     async def find_lost_blobs(self) -> list[Digest]:
         """Return the blobs that no live server has, or none if too many of those do not answer."""
+        digests = await self.find_unconfirmed_blobs()
+        silent_ids = self.list_silent_ids(
+            [item for item in self._server_set.servers if item.is_live]
+        )
+        return [] if len(silent_ids) >= self._server_set.majority_count else digests
+
+    async def find_unconfirmed_blobs(self) -> list[Digest]:
+        """Return the blobs that no live server has reported, whatever the cause."""
         servers = [server for server in self._server_set.servers if server.is_live]
         await self._find_replicas(
             self._replicas, servers, 1, self._protected_write_sequences, includes_unsynced=True
         )
-        if len(self.list_silent_ids(servers)) >= self._server_set.majority_count:
-            return []
         return [digest for digest, replicas in self._replicas.items() if not replicas]
 
     def list_replica_ids(self) -> set[str]:

@@ -150,7 +150,7 @@ def test_each_addition_keeps_the_columns_of_its_partitions(shared_client, unique
 def test_lost_partition_is_restored_with_its_own_columns(
     shared_client, unique_name, write_table, monkeypatch
 ):
-    async def report_all_as_damaged(blobs, partitions):
+    async def report_all_as_damaged(blobs, partitions, needs_confirmation):
         return [(part, None) for part in partitions]
 
     path = write_table("0", create_hour(0))

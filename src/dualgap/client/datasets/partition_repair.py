@@ -44,7 +44,7 @@ class PartitionRepair:
             for part in partitions
             if part.block_list not in self._intact_block_lists and get_rows_key(part) in indices
         ]
-        damaged = await find_damaged_partitions(self._blobs, unchecked)
+        damaged = await find_damaged_partitions(self._blobs, unchecked, needs_confirmation=True)
         plans = create_plans() if damaged else {}
         keys = {part.identity: get_rows_key(part) for part in partitions}
         stored_dictionaries = {part.identity: part.dictionary for part in dataset}

@@ -62,8 +62,8 @@ async def audit_version(
         raise InvalidInputError(f"{name} was loaded from a file, and has no rows or duals to audit")
     if version.is_weights_only:
         raise InvalidInputError(
-            f"{name} cannot be audited: only its weights are retained, because of `model retain` "
-            "or full servers; pin a version to keep its rows and duals"
+            f"{name} cannot be audited: its weights are retained but not its rows, because of "
+            "`model retain` or full servers; pin a version to keep its rows and duals"
         )
     runner = WorkerRunner(connection) if on_workers else LocalRunner(connection)
     try:
