@@ -1,0 +1,156 @@
+"""Jobs that wait longer than promised. Each simulation also runs without its trigger."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from tests.coordinator.jobs.support import ENDLESS, SmallCluster, count_row_bytes
+from tests.coordinator.support import run_steps
+from tests.known_issues import KnownIssueError, mark_known_issue
+from tests.simulation.datasets import encode_partition
+from tests.simulation.history import History
+from tests.simulation.runner import wait_until
+from tests.simulation.support import drop_messages_to_servers
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+class JobCluster(SmallCluster):
+    """The dataset "window" has the partition "large", and "small" has "p0"."""
+
+    def __init__(self, monkeypatch, memory_sizes, worker_count):
+        super().__init__(monkeypatch, memory_sizes, worker_count=worker_count)
+        monkeypatch.setattr(History, "_check_job_result", lambda *_: None)  # It refuses failures.
+        self.import_partitions = self.simulation._workload._import_partitions
+
+    def run_steps(self, steps):
+        async def import_and_run():
+            await self.import_partitions("small", ("p0",))
+            await steps()
+
+        run_steps(self.simulation, import_and_run)
+
+    def find_job(self, job_id):
+        return self.simulation.history.states[-1].find_job(job_id)
+
+    async def start_job(self, job_id, dataset, **options):
+        job = await self.send_change(
+            api.SubmitJob(JobOptions(job_id, job_id, (dataset,), **options))
+        )
+        assert job.is_active
+
+    async def wait_for_round(self, job_id, round_count):
+        await wait_until(lambda: self.find_job(job_id).round_count >= round_count)
+
+    async def require_progress(self, job_id, predicate, timeout):
+        """Raise KnownIssueError unless predicate holds for the job within timeout seconds."""
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(
+                wait_until(lambda: predicate(self.find_job(job_id))), timeout
+            )
+        job = self.find_job(job_id)
+        raise KnownIssueError(f"after {timeout=} s: {job.round_count=}, {job.wait_reason=}")
+
+
+@pytest.mark.parametrize(
+    "has_large_job",
+    [False, pytest.param(True, marks=mark_known_issue("large-job-delays-reassignment"))],
+)
+def test_small_job_leaves_cut_off_workers_within_two_deadlines(monkeypatch, has_large_job):
+    cluster = JobCluster(monkeypatch, {}, 7)
+    machines, rules = cluster.simulation.cluster.machines, cluster.simulation.cluster.bus.rules
+
+    def get_worker_ids():
+        leader = cluster.simulation.cluster.list_leaders()[0].node._leader
+        return set(leader._term.job_slots.slots["small"].worker_ids)
+
+    def get_deadline(job_id):
+        return cluster.find_job(job_id).recent_rounds[-1].deadline_seconds
+
+    async def cut_off_workers():
+        rules.append(lambda source, target, name: 3.0 * (name == "RunAttemptReply"))
+        await cluster.start_job("large", "window", **ENDLESS)
+        await cluster.wait_for_round("large", 5)
+        assert get_deadline("large") > 8
+        rules.pop()
+        await cluster.start_job("small", "small", priority=1, **ENDLESS)
+        await wait_until(lambda: cluster.find_job("large").wait_reason)
+        if not has_large_job:
+            await cluster.send_change(api.CancelJob("large"))
+        await cluster.wait_for_round("small", cluster.find_job("small").round_count + 20)
+        worker_ids, timeout = get_worker_ids(), 2 * get_deadline("small")
+        assert len(worker_ids) == 2
+        for worker_id in sorted(worker_ids):
+            drop_messages_to_servers(cluster.simulation.cluster, machines[worker_id])
+        await cluster.require_progress(
+            "small", lambda _: worker_ids.isdisjoint(get_worker_ids()), timeout
+        )
+
+    cluster.run_steps(cut_off_workers)
+
+
+@pytest.mark.parametrize(
+    "waiting_count", [1, pytest.param(2, marks=mark_known_issue("later-job-delays-a-waiting-job"))]
+)
+def test_later_job_delays_no_waiting_job(monkeypatch, waiting_count):
+    """A job on "small" fits beside one on "window", but not beside one on "largest"."""
+    cluster = JobCluster(monkeypatch, {"worker": 1.5 * count_row_bytes("large")}, 1)
+    earlier_ids = [f"earlier-{index}" for index in range(waiting_count)]
+
+    async def submit_jobs():
+        await cluster.import_partitions("largest", ("large", "sparse", "p1"))
+        jobs = dict.fromkeys(earlier_ids, "window") | {"waiting": "largest", "later": "small"}
+        for job_id, dataset in jobs.items():
+            await cluster.start_job(job_id, dataset, **ENDLESS)
+            await asyncio.sleep(2)
+        assert cluster.find_job("waiting").wait_reason.startswith("memory")
+        for job_id in reversed(earlier_ids):
+            await cluster.send_change(api.CancelJob(job_id))
+        await cluster.require_progress("waiting", lambda job: job.round_count, 10)
+
+    cluster.run_steps(submit_jobs)
+
+
+@pytest.mark.parametrize(
+    "has_small_job",
+    [False, pytest.param(True, marks=mark_known_issue("deferred-job-never-fails"))],
+)
+def test_job_fails_if_the_remaining_workers_lack_the_memory(monkeypatch, has_small_job):
+    cluster = JobCluster(monkeypatch, {"worker": 0.8 * count_row_bytes("large")}, 2)
+
+    async def drain_worker():
+        await cluster.start_job("large", "window", **ENDLESS)
+        await cluster.wait_for_round("large", 2)
+        if has_small_job:
+            await cluster.start_job("small", "small", **ENDLESS)
+            await cluster.wait_for_round("small", 2)
+        # Fewer rounds take less real time.
+        cluster.simulation.cluster.bus.rules.append(lambda *call: call[2] == "RunAttemptReply")
+        await cluster.send_change(api.DrainNode("worker-1"))
+        await cluster.require_progress("large", lambda job: job.state == "failed", 60)
+        assert "memory" in cluster.find_job("large").reason
+
+    cluster.run_steps(drain_worker)
+
+
+@pytest.mark.parametrize(
+    "has_full_disk",
+    [False, pytest.param(True, marks=mark_known_issue("job-beyond-memory-and-disk-never-fails"))],
+)
+def test_job_ends_if_its_rows_exceed_the_memory(monkeypatch, has_full_disk):
+    """The memory holds the duals and half of the rows. The disk fills after the worker's start."""
+    byte_count = count_row_bytes("large") + len(encode_partition("large").segment) // 2
+    cluster = JobCluster(monkeypatch, {"worker": byte_count}, 1)
+
+    async def run_job():
+        (worker,) = cluster.list_machines("worker")
+        if has_full_disk:
+            worker.disks[0].free_byte_count, worker.disks[0].rejects_writes = 0, True
+        await cluster.start_job("job", "window", gap=0.01)
+        await cluster.require_progress("job", lambda job: not job.is_active, 60)
+        assert cluster.find_job("job").state == ("failed" if has_full_disk else "certified")
+
+    cluster.run_steps(run_job)

@@ -1,0 +1,108 @@
+"""Open bugs of --where, in the simulator. Each test also runs without its trigger."""
+
+import asyncio
+import dataclasses
+import itertools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from dualgap.protocol import api
+from dualgap.protocol.records import BlockList, JobOptions
+from dualgap.rows.sparse_rows import Attribute
+from dualgap.schema.specification import ExtraColumns, FeatureSpecification
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import compute_digest
+from dualgap.storage.records import encode_record
+from dualgap.training.manifest import Manifest, Plan
+from tests.coordinator.support import create_simulation, run_steps
+from tests.known_issues import KnownIssueError, mark_known_issue
+from tests.simulation import datasets
+from tests.simulation.history import History
+from tests.simulation.runner import wait_until
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+COLUMNS = ExtraColumns(attributes=("market",))
+
+
+@pytest.fixture
+def simulation(monkeypatch):
+    for name in "_check_jobs", "_check_model":  # These know the rows of no selection.
+        monkeypatch.setattr(History, name, lambda *_: None)
+    return create_simulation(worker_count=4)[0]
+
+
+async def import_partition(simulation, row_count):
+    """Add rows to the dataset "logs". A quarter have market=fr, and the others market=de."""
+    identity, client = f"log-{row_count}", simulation.client
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(datasets.PARTITION_SHAPES, identity, (row_count, datasets.MAX_FEATURE_COUNT))
+        markets = Attribute((b"de", b"fr"), (np.arange(row_count) % 4 == 0).astype(np.int32))
+        rows = dataclasses.replace(datasets.create_original_rows(identity), attributes=(markets,))
+        patch.setattr(datasets, "create_original_rows", lambda _: rows)
+        encoded = datasets.encode_partition(identity)
+    lease, blobs = await client.send_request(api.OpenImport(identity)), BlobClient(client.network)
+    blobs.server_set = lease.server_set
+    await encoded.write_blobs(blobs, lease.write_sequence, 5.0)
+    partitions = (replace(encoded.partition, extra_columns=COLUMNS),)
+    specification = FeatureSpecification(extra_columns=COLUMNS)
+    request = api.AddPartitions("logs", specification, partitions, lease.write_sequence)
+    assert await client.send_change(request) is None
+
+
+async def submit_selection(simulation, markets):
+    options = JobOptions("job", "model", ("logs",), gap=0.01, where={"market": markets})
+    assert (await simulation.client.send_change(api.SubmitJob(options))).is_active
+
+
+@pytest.mark.parametrize(
+    "has_imports",
+    [False, pytest.param(True, marks=mark_known_issue("selection-starves-during-imports"))],
+)
+def test_selection_is_submitted_with_a_cut_off_worker(simulation, has_imports):
+    """The worker is the first that a scan chooses."""
+    workers = simulation.cluster.list_machines("worker")
+    worker = min(workers, key=lambda machine: compute_digest(machine.node_id.encode()))
+
+    def delay_messages(source, target, name):
+        return 1000 * (source == worker.address and "server" in target)
+
+    async def import_periodically():
+        for row_count in itertools.count(21):
+            await import_partition(simulation, row_count)
+            await asyncio.sleep(2)
+
+    async def submit_job():
+        await import_partition(simulation, 20)
+        simulation.cluster.bus.rules.append(delay_messages)
+        tasks = [asyncio.create_task(submit_selection(simulation, ("de",)))]
+        if has_imports:
+            tasks.append(asyncio.create_task(import_periodically()))
+        done, _ = await asyncio.wait(tasks, timeout=40, return_when=asyncio.FIRST_COMPLETED)
+        if not done:
+            raise KnownIssueError("the job was not queued within timeout=40 s")
+        done.pop().result()
+
+    run_steps(simulation, submit_job)
+
+
+@pytest.mark.parametrize(
+    "block_count", [1, pytest.param(10, marks=mark_known_issue("where-values-copied-per-block"))]
+)
+def test_block_list_has_the_values_of_a_condition_at_most_once(simulation, block_count):
+    """The leader sends these references to the workers."""
+    history, unused_value = simulation.history, "unused-market"
+
+    async def count_copies():
+        await import_partition(simulation, block_count * datasets.ROWS_PER_BLOCK)
+        await submit_selection(simulation, ("de", unused_value))
+        await wait_until(lambda: history.states[-1].find_version("model", "certified"))
+        get_record = history.replicas.get_record
+        manifest = get_record(history.states[-1].find_version("model", "latest").manifest, Manifest)
+        (partition,) = get_record(manifest.plan, Plan).partitions
+        content = encode_record(get_record(partition.block_list, BlockList))
+        if (copy_count := content.count(unused_value.encode())) > 1:
+            raise KnownIssueError(f"{copy_count=} for {block_count=}")
+
+    run_steps(simulation, count_copies)
