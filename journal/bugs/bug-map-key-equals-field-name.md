@@ -7,7 +7,7 @@
 **Cause.** A map of structs and a struct of maps have the same column names and types, and both are objects in JSON. An object was taken for the struct if it had the field's name.
 
 **Fix.** The specification stores `map_paths`, and an import refuses a change of them. A model of 0.4.0 lacks them. There the level with the names of the fields is the struct,
-and an object that has them at both levels is refused. Its dataset gains them with its next file.
+and an object that [fits both](bug-earlier-model-refuses-struct-with-map.md) is refused. Its dataset gains them with its next file.
 
 **Rejected.** Deciding by the values alone: `{"spend": {"clicks": 1, "spend": 2}}` is valid in both types, with different features.
 

@@ -8,7 +8,8 @@ then `serve` refused all rows, for all later models. After a change to a map, `s
 **Cause.** The dataset stored both `context` and `context.os`. A file had one of them, but a JSON object matched both.
 
 **Fix.** A column without values stands for the struct's fields, whatever its type. `require_same_nesting` refuses a column with values that is a struct on only one
-side: between a file and its dataset or model, a table and its model, the files of one import, and the datasets of a job.
+side: between a file and its dataset or model, a table and its model, the files of one import, and the datasets of a job. An import may
+[replace a stored scalar](bug-stored-placeholder-refuses-struct.md), and [a dot alone is no struct](bug-dotted-column-is-taken-for-struct.md).
 
 Models that already have both forms are served like their files: an object is the struct, and any other cell is the column. If that column is a map, an object is ambiguous and is refused.
 

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyarrow import csv
 
 from dualgap import predict_row, predict_table
 from dualgap.errors import ConflictError, InvalidInputError
@@ -124,14 +125,59 @@ def test_change_between_a_struct_and_another_type_is_refused(other):
     options, message = {"feature_columns": ("a", "b")}, "column 'a' is a struct with the field"
     for first, second in itertools.permutations([STRUCTS, other]):
         stored = import_columns(first, **options)
-        with pytest.raises(InvalidInputError, match=message):
-            import_columns(second, stored=stored, **options)
+        if not pa.types.is_string(first.type):
+            with pytest.raises(InvalidInputError, match=message):
+                import_columns(second, stored=stored, **options)
         with pytest.raises(InvalidInputError, match=message):
             import_columns(first, second, **options)
         with pytest.raises(InvalidInputError, match=message):
             predict_file(write_column(second), create_index_model(stored))
         with pytest.raises(InvalidInputError, match="column 'a'"):
             predict_table({"a": second, "b": ["x"]}, create_index_model(stored))
+
+
+def test_stored_scalar_type_accepts_a_later_struct():
+    """Release 0.4.0 stored the type of a column without values."""
+    stored = import_columns(pa.nulls(1, pa.string()), feature_columns=("a", "b"))
+    stored = msgspec.structs.replace(stored, column_types=(("a", "string"), ("b", "string")))
+    for options in {}, {"feature_columns": ("a", "b")}:
+        model = create_index_model(import_columns(STRUCTS, stored=stored, **options))
+        expected = predict_file(write_column(STRUCTS), model)
+        assert [predict_row({"a": {"os": "ios"}, "b": "x"}, model)] == expected
+        assert [predict_row({"b": "x"}, model)] != expected
+
+
+@pytest.mark.parametrize("other", [MAPS, pa.array(['{"os": "ios"}']), pa.array([[7]])])
+def test_unlisted_nested_column_cannot_replace_a_struct(other):
+    stored = import_columns(STRUCTS, feature_columns=("a.os", "b"))
+    with pytest.raises(InvalidInputError, match="column 'a' is a struct with the field"):
+        import_columns(other, stored=stored)
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize(("feature", "other"), list(itertools.permutations(["a", "a.os"])))
+def test_dot_in_a_name_shows_no_struct(feature, other, suffix):
+    def write_row(row):
+        write_table = pq.write_table if suffix == "parquet" else csv.write_csv
+        write_table(pa.Table.from_pylist([row]), path := Path(f"rows.{suffix}"))
+        return path
+
+    row, options = {"label": 1, "b": "x", other: "y"}, ReadOptions(feature_count=MODULUS)
+    first_options = msgspec.structs.replace(options, feature_columns=("b", feature))
+    stored = describe_source(write_row(row | {feature: "z"}), first_options).specification
+    model = create_index_model(stored)
+    expected = predict_row({"b": "x"}, model)
+    assert predict_file(write_row(row), model) == [expected] == [predict_row(row, model)]
+    assert predict_table(pa.Table.from_pylist([row]), model).tolist() == [expected]
+    assert read_file(write_row(row), dataset_specification=stored).row_count == 1
+
+
+@pytest.mark.parametrize("cells", [["x"], [0.5], [[7]], MAPS])
+def test_first_struct_without_values_decides_nothing(cells):
+    expected = import_columns(cells)
+    for empty in NESTED_PLACEHOLDERS:
+        assert import_columns(cells, stored=import_columns(empty)) == expected, empty.type
+        assert import_columns(empty, cells, empty) == expected, empty.type
 
 
 def test_map_of_structs_cannot_become_a_struct_of_maps():

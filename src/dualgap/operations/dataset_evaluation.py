@@ -51,6 +51,13 @@ def validate_dataset(
         require_sampling_support(loss)
     # Only the scoring of files can omit the features that a model lacks.
     if unknown := sorted(dataset.list_present_features() - specification.list_typed_features()):
+        recorded = tuple(part for part in dataset.partitions if part.feature_presence)
+        if not replace(dataset, partitions=recorded).list_present_features().intersection(unknown):
+            raise ConflictError(
+                f"dataset {name!r} may have features of {'; '.join(map(','.join, unknown))}, which "
+                "had no values in training, because release 0.4.0 did not record which columns of "
+                "a partition have values; import its files into a new dataset, or evaluate them"
+            )
         raise ConflictError(
             f"dataset {name!r} has features of {'; '.join(map(','.join, unknown))}, which had no "
             "values in training, and in stored rows would get the weights of other features; "

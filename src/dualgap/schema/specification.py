@@ -363,7 +363,7 @@ def require_same_nesting(
         struct_source, other_source = sources if field in actual else reversed(sources)
         raise ConflictError(
             f"column {parent!r} is a struct with the field {field!r} in {struct_source}, but has "
-            f"values of another type in {other_source}; {NESTING_ADVICE}"
+            f"another type in {other_source}; {NESTING_ADVICE}"
         )
 
 
@@ -412,7 +412,8 @@ def _adopt_columns(
 ) -> FeatureSpecification:
     """Add the columns and crosses of other that count as missing in the rows of specification.
 
-    Those are all if columns are optional, and else the fields of a struct that has had no value.
+    Those are all if columns are optional, and else those that replace a column or struct that has
+    had no value.
     """
     hashing, added = specification.hashing, other.hashing
     if not (hashing and added and min(hashing.version, added.version) >= FIRST_TYPED_VERSION):
@@ -431,7 +432,13 @@ def _adopt_columns(
     if specification.has_optional_columns or other.has_optional_columns:
         crosses.update(added.crosses)
     else:
-        names = {name for parent in structs for name in list_struct_fields(parent, names)}
+        typed = (own ^ names) - untyped
+        fields = {name for name in untyped if typed.intersection(list_parent_names(name))}
+        parents = names.intersection(
+            parent for name in fields for parent in list_parent_names(name)
+        )
+        names = parents.union(*(list_struct_fields(parent, names) for parent in structs))
+        structs |= fields
     names -= own
     numeric = names.intersection(added.numeric_columns).union(hashing.numeric_columns)
     hashing = msgspec.structs.replace(

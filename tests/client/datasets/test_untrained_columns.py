@@ -4,10 +4,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from dualgap import ReadOptions, create_job_options, predict_row, predict_table
 from dualgap.errors import ConflictError
+from dualgap.operations.dataset_evaluation import validate_dataset
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 ROW_COUNT, START_TIME = 800, 1_767_571_200
@@ -141,6 +143,32 @@ def test_refused_holdout_is_accepted_without_its_new_columns(shared_client, uniq
     version = client.train_model(name, name, l2=["1/n", "9/n"], validation_dataset=f"{name}-old")
     actual = min(item.holdout_loss for item in client.get_job(version.job).job.candidates)
     assert actual == pytest.approx(compute_log_loss(client, name, holdout))
+
+
+def validate_earlier_holdout(client, name):
+    """Release 0.4.0 stored the type of an empty Parquet column, and no feature_presence."""
+    client.import_table(name, create_table(0, ~EVERY_ROW), OPTIONS)
+    dataset = client.get_dataset(name)
+    types = (("tags", "list<string>"), *dataset.specification.column_types)
+    holdout = replace(
+        dataset,
+        specification=replace(dataset.specification, column_types=tuple(sorted(types))),
+        partitions=tuple(replace(part, feature_presence=UNSET) for part in dataset.partitions),
+    )
+    validate_dataset("holdout", holdout, dataset.specification, "logistic")
+
+
+def test_refusal_of_an_earlier_holdout_names_its_cause(shared_client, unique_name):
+    with pytest.raises(ConflictError, match=r"may have features of tags.*did not record"):
+        validate_earlier_holdout(shared_client, unique_name)
+
+
+@mark_known_issue("earlier-holdout-with-empty-column-is-refused")
+def test_earlier_holdout_may_have_an_empty_column(shared_client, unique_name):
+    try:
+        validate_earlier_holdout(shared_client, unique_name)
+    except ConflictError as error:
+        raise KnownIssueError(str(error)) from error
 
 
 @mark_known_issue("untrained-column-gets-colliding-weights")

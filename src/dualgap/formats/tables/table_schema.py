@@ -13,6 +13,7 @@ from dualgap.runtime.caching import cache_property
 from dualgap.schema.specification import (
     FIRST_TYPED_VERSION,
     FeatureSpecification,
+    list_parent_names,
     list_struct_fields,
 )
 
@@ -103,13 +104,19 @@ class TableSchema:
         return replace(self, absent_names=frozenset(names.difference(self.names)))
 
     def list_replaced_structs(self, specification: FeatureSpecification) -> set[str]:
-        """Return the stored columns of the null type that this file shows to be structs."""
+        """Return the stored columns without a type whose struct only one side has."""
         hashing = specification.hashing
         if not hashing or hashing.version < FIRST_TYPED_VERSION:
             return set()
         names = {*hashing.numeric_columns, *hashing.categorical_columns}
         untyped = names.difference(specification.get_column_types(), self.names)
-        return {name for name in untyped if list_struct_fields(name, {*self.names} - names)}
+        added = {*self.names} - names
+        parents = set() if specification.has_optional_columns else added
+        return {
+            name
+            for name in untyped
+            if list_struct_fields(name, added) or parents.intersection(list_parent_names(name))
+        }
 
 
 def strip_leading_zeros(text: str) -> str:

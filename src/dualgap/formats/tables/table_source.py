@@ -3,6 +3,7 @@
 import dataclasses
 from abc import abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -20,6 +21,7 @@ from dualgap.formats.tables.columns import (
 )
 from dualgap.formats.tables.extra_columns import add_extra_columns, convert_targets, encode_groups
 from dualgap.formats.tables.hashing import flag_present_rows, hash_columns
+from dualgap.formats.tables.nesting import list_comparable_columns
 from dualgap.formats.tables.table_schema import TableSchema, strip_leading_zeros
 from dualgap.formats.tables.times import convert_times
 from dualgap.formats.text import quote_text
@@ -35,7 +37,10 @@ from dualgap.schema.column_types import (
 )
 from dualgap.schema.specification import (
     FIRST_TYPED_VERSION,
+    StatedRoles,
     find_changed_structs,
+    list_parent_names,
+    merge_roles,
     require_same_nesting,
     sort_column_types,
 )
@@ -103,16 +108,38 @@ class TableSource(Source):
             map_paths=tuple(sorted(map_paths.items())) or msgspec.UNSET,
         )
         self._refuse_changed_structs()
+        if request.has_optional_columns and not request.model_specification:
+            self._ignore_parent_columns()
 
     def _refuse_changed_structs(self) -> None:
         """Optional columns would be absent in this file, but not in its rows as JSON."""
-        stored = self.request.known_specification.get_column_types()
-        names = {*self._schema.names} - self.specification.list_unread_columns()
-        names -= self._schema.constants.keys()
-        changed = {name for pair in find_changed_structs(names, stored) for name in pair}
-        names -= {name for name in changed & names if not self.has_values(name)}
-        owner = "the model" if self.request.model_specification else "the dataset"
-        require_same_nesting(names, stored, "the file", owner)
+        known, is_import = self.request.known_specification, not self.request.model_specification
+        stored = known.get_column_types()
+        names = list_comparable_columns(
+            {*self._schema.names} - self._schema.constants.keys(),
+            msgspec.structs.replace(self.specification, column_types=known.column_types),
+            self.used_names,
+            self.has_values,
+            self.is_nested,
+            self.sample_texts,
+        )
+        # Release 0.4.0 stored a type for a scalar placeholder. Later models are served both forms.
+        for parent, field in find_changed_structs(names, stored) if is_import else ():
+            if parent in stored and "<" not in stored[parent] and field in self.used_names:
+                names.discard(field)
+        require_same_nesting(names, stored, "the file", "the dataset" if is_import else "the model")
+
+    def _ignore_parent_columns(self) -> None:
+        """Record an unused column site beside site.category, so that it is no struct in a row."""
+        unused = {*self._schema.names}.difference(self.used_names)
+        present = set(self.used_names).intersection(self._schema.names)
+        parents = unused.intersection(chain.from_iterable(map(list_parent_names, present)))
+        roles = merge_roles(self.specification.stated_roles, StatedRoles(tuple(parents)))
+        self.specification = msgspec.structs.replace(self.specification, stated_roles=roles)
+
+    def is_nested(self, name: str) -> bool:
+        """Return whether name is a struct, or a column with lists or maps."""
+        return False
 
     def list_map_paths(self) -> Iterable[tuple[str, tuple[str, ...]]]:
         return ()
