@@ -13,3 +13,13 @@ If several have field names, one without unknown keys prevails over those with s
 and the model does not show which it has. The wrong answer was the worse bug.
 
 **Test.** `test_model_without_map_paths_scores_unambiguous_rows`, also in Java.
+
+**Measured.** Both versions scored 3,600 rows of the seeded test's tables, with models without `map_paths`. Three of its five map keys are field names.
+
+| 8ed01b67 | Now correct | Now refused | Now wrong |
+|---|---|---|---|
+| Correct | 2,472 | 156 | 0 |
+| Wrong | 135 | 261 | 0 |
+| Refused | 186 | 390 | 0 |
+
+Some of the 156 have no value in that column, or could be decided by the types of their scalars.

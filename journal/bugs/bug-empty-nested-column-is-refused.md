@@ -12,3 +12,5 @@ The fields of a first struct without values give way to a later column of its na
 In rows, frames and Java, a list or object without a value at any depth is missing in every type, so a row is scored like its file.
 
 **Tests.** `test_column_without_values_decides_nothing`, `test_first_struct_without_values_decides_nothing`, `test_later_struct_without_values_decides_nothing` and `test_field_without_values_is_missing_in_every_type`.
+
+**Cost.** Describing a Parquet file with 32 columns took 2.5, 2.3 and 2.4 CPU ms, and 2.2, 2.4 and 2.0 before, in alternating runs.
