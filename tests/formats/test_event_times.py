@@ -145,6 +145,35 @@ def test_texts_have_the_same_time_alone_and_together(tmp_path, suffix):
         ("year=2024/dt=2024-01-31/hour=3", "hour", HOUR, ("year",)),
         ("dt=2024-01-31/day_of_week=3/shard=3", "dt", DAY, ("day_of_week", "shard")),
         ("dt=2024-01-31/local_hour=4", "dt,", DAY, ("local_hour",)),
+        ("dt=2024-01-31/hour=3", "dt,", HOUR, ()),
+        ("hour=3/dt=2024-01-31", "dt,", DAY, ("hour",)),
+        ("dt=2024-01-31/hour_of_day=3", "dt", HOUR, ()),
+        ("dt=2024-01-31/hour=3/min=15", "dt", HOUR, ("min",)),
+        ("in_date=2024-02-01/hour=5/event_date=2024-01-31", "event_date", DAY, ("hour", "in_date")),
+        ("dt=2024-02-01/hour=5/event_date=2024-01-31", "event_date", DAY, ("dt", "hour")),
+        ("dt=2024-01-31/in_date=2024-02-01/in_hour=5", "dt", DAY, ("in_date", "in_hour")),
+        ("a_date=2024-01-31/b_date=2024-02-01/a_hour=3", "a_hour", HOUR, ("b_date",)),
+        ("a_date=2024-01-31/version=20231201/hour=3", "a_date", HOUR, ("version",)),
+        ("version=20231201/dt=2024-01-31/hour=3", "hour", HOUR, ("version",)),
+        ("a_date=2024-01-31/birth_year=1990/hour=3", "a_date", HOUR, ("birth_year",)),
+        ("a_year=2024/a_month=1/a_day=31/a_hour=3", "a_hour", HOUR, ()),
+        ("p=2024/month=01/day=31", "day", DAY, ()),
+        ("year=2024/md=01-31", "year,md", DAY, ()),
+        ("year=2024/day=01-31/hour=3", "year", HOUR, ()),
+        ("dt=2024-01-31/day_part=3", "dt,day_part", HOUR, ()),
+        *(
+            (f"year=2024/month=1/day=31/{name}={text}", "year", DAY, (name,))
+            for name, text in {
+                "day_of_week": "6",
+                "day_of_year": "32",
+                "date_of_install": "2023-12-01",
+                "ds": "web",
+                "dt": "2024-01-31",
+                "is_realtime": "1",
+                "window_hours": "12",
+                "aspect": "16%3A9",
+            }.items()
+        ),
     ],
 )
 def test_hive_directories(tmp_path, suffix, directory, time_column, expected, features):
@@ -199,7 +228,14 @@ def test_order_of_named_parts_has_no_meaning(tmp_path):
         ("dt=2024-01-31/local_hour=4", "dt", "pass --time-column dt,local_hour"),
         ("dt=2024-01-31/at=03%3A00", "dt", "pass --time-column dt,at"),
         ("dt=2024-01-31/loaded=2024-02-05/hour=3", "hour", "may be in any of 'dt', 'loaded'"),
-        ("dt=2024-01-31/hour=3/load_date=2024-02-05", "load_date", "may have the rows' hour"),
+        ("a_date=2024-01-31/b_date=2024-02-05/hour=3", "a_date", "may have the rows' hour"),
+        ("year=2024/month=02/day=01/hour=3/dt=2024-01-31", "dt", "may have the rows' hour"),
+        ("a_date=2024-01-31/b_date=2024-02-05/hour=3", "hour", "any of 'a_date', 'b_date'"),
+        ("year=2024/month=03/day_of_week=6", "year", "no part has the day"),
+        ("run_date=2024-02-05/y=2024/m=01/d=31/h=03", "h", "valid year, month and day"),
+        ("run_date=2024-02-05/yy=2024/m=01/d=31/h=03", "h", "any of 'run_date', 'yy'"),
+        ("p=20240131/version=20231201/hour=3", "hour", "any of 'p', 'version'"),
+        ("v=20231201/year=2024/month=Jan/day=31/hour=3", "hour", "valid year, month and day"),
         ("dt=240131035958", "dt", "nor an epoch from 1991 to 2049"),
     ],
 )
@@ -210,9 +246,31 @@ def test_directories_that_give_no_certain_time_are_refused(
         read_times(write_table(tmp_path / directory / "a.csv"), time_column)
 
 
-def test_hour_directory_is_irrelevant_to_a_resolution_of_days(tmp_path):
-    path = write_table(tmp_path / "dt=2024-01-31" / "local_hour=4" / "a.csv")
-    assert read_times(path, "dt", time_resolution="1d") == [DAY] * 2
+@pytest.mark.parametrize(
+    "directory",
+    [
+        *("event_hour=2024013103", "datehour=2024013103", "ts=2024-01-31T03"),
+        *("time_of_day=0300", "hrs=3", "hh24=03", "time_slot=03"),
+    ],
+)
+def test_both_remedies_for_a_possibly_omitted_hour_work(tmp_path, directory):
+    path = write_table(tmp_path / "dt=2024-01-31" / directory / "a.csv")
+    listed = f"dt,{directory.partition('=')[0]}"
+    with pytest.raises(InvalidInputError, match=f"pass --time-column {listed} if"):
+        read_times(path, "dt")
+    assert (read_times(path, listed), read_times(path, "dt,")) == ([HOUR] * 2, [DAY] * 2)
+
+
+@pytest.mark.parametrize("name", ["local_hour", "event_hour"])
+def test_hour_directory_is_a_feature_at_a_resolution_of_days(tmp_path, name):
+    path = write_table(tmp_path / "event_date=2024-01-31" / f"{name}=4" / "a.csv")
+    assert read_times(path, "event_date", time_resolution="1d") == [DAY] * 2
+    assert list_features(path, time_column="event_date", time_resolution="1d") == (name, "site")
+
+
+def test_minute_directory_is_a_part_if_the_resolution_requires_it(tmp_path):
+    path = write_table(tmp_path / "dt=2024-01-31/hour=3/min=15/a.csv")
+    assert read_times(path, "dt", time_resolution="15m") == [HOUR + 900] * 2
 
 
 @pytest.mark.parametrize(
@@ -303,7 +361,7 @@ def test_file_that_stores_its_hour_partition_has_the_directory_s_time(tmp_path, 
 )
 def test_stored_columns_are_not_completed_again(tmp_path, time_column, hour):
     """The file keeps its features and its digest, whichever rules have chosen the columns."""
-    path = write_table(tmp_path / "dt=2024-01-31" / f"{hour}=3" / "a.csv")
+    path = write_table(tmp_path / f"{hour}=3" / "dt=2024-01-31" / "a.csv")
     first = open_source(path, ReadOptions(time_column="dt,"))
     options = ReadOptions(time_column=time_column, dataset_specification=first.specification)
     later = open_source(path, options)
@@ -322,6 +380,19 @@ def test_dataset_whose_times_omit_the_hour_directory_is_refused(tmp_path):
     assert read_again("dt=2024-01-31T00/hour=0") == [DAY] * 2
     with pytest.raises(InvalidInputError, match="omits the directory 'hour=3'"):
         read_again("dt=2024-01-31 00%3A00%3A00/hour=3")
+
+
+@pytest.mark.parametrize(
+    ("directory", "time_column", "expected"),
+    [
+        ("in_date=2024-02-01/hour=5/event_date=2024-01-31", "event_date", DAY),
+        ("event_date=2024-01-31/hour=3", "event_date,", HOUR),
+    ],
+)
+def test_later_import_keeps_the_stored_parts(tmp_path, directory, time_column, expected):
+    path = write_table(tmp_path / directory / "a.csv")
+    stored = open_source(path, ReadOptions(time_column="event_date")).specification
+    assert read_times(path, time_column, dataset_specification=stored) == [expected] * 2
 
 
 def test_hour_of_a_time_is_a_feature_if_it_is_listed(tmp_path):

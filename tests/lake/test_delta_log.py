@@ -40,6 +40,12 @@ def merge_rows(path):
     merger.when_matched_update_all().when_not_matched_insert_all().execute()
 
 
+def repair_table(path):
+    for file in sorted(path.glob("market=*/*.parquet"))[:2]:
+        file.unlink()
+    DeltaTable(path).repair()
+
+
 OPERATIONS = {
     "append": lambda path: append_rows(path, 200),
     "overwrite": lambda path: write_deltalake(path, create_rows(200, 8), mode="overwrite"),
@@ -51,6 +57,7 @@ OPERATIONS = {
     "merge": merge_rows,
     "compact": lambda path: DeltaTable(path).optimize.compact(),
     "restore": lambda path: DeltaTable(path).restore(0),
+    "repair": repair_table,
 }
 
 
@@ -148,6 +155,19 @@ def test_checkpoint_replaces_the_earlier_commits(path, layout):
     assert list_table(path, 1).files == expected_files[:8]
     with pytest.raises(InvalidInputError, match=r"version 0 needs the commit 0+\.json"):
         list_table(path, 0)
+
+
+@pytest.mark.parametrize("has_earlier_checkpoint", [False, True])
+def test_empty_checkpoint_is_ignored(path, has_earlier_checkpoint):
+    append_rows(path, 0)
+    if has_earlier_checkpoint:
+        DeltaTable(path).create_checkpoint()
+    append_rows(path, 100)
+    expected_files = list_table(path, None).files
+    if has_earlier_checkpoint:
+        get_log_path(path, 0).unlink()
+    get_log_path(path, 1, "checkpoint.parquet").touch()
+    assert list_table(path, None).files == expected_files
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])

@@ -31,7 +31,7 @@ ACTION_METRICS = {
     "add": ("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile"),
     "remove": (
         *("num_removed_files", "num_target_files_removed"),
-        *("numFilesRemoved", "numRemovedFile"),
+        *("numFilesRemoved", "numRemovedFile", "files_removed"),
     ),
 }
 
@@ -47,7 +47,13 @@ def copy_log(directory: TableDirectory, version: int | None, output_directory: P
     """Create a table in output_directory whose newest version has the state of version."""
     log, output_log = directory.path / "_delta_log", output_directory / "_delta_log"
     files = {file.name: file for file in directory.require_inside(log).iterdir()}
-    version, checkpoint_names, commit_names = _select_segment(list(files), version)
+    # A failed write of a checkpoint leaves an empty file, and the commits have the same state.
+    names = [
+        name
+        for name, file in files.items()
+        if not CHECKPOINT_NAME.fullmatch(name) or file.stat().st_size
+    ]
+    version, checkpoint_names, commit_names = _select_segment(names, version)
     (output_log / "_sidecars").mkdir(parents=True)
 
     def copy_file(file: Location, destination: Path = output_log) -> Path:
@@ -131,7 +137,9 @@ def _require_complete_commit(name: str, counts: Counter[str], information: dict[
         raise create_truncation_error(name, "it has no actions")
     if not str(information.get("clientVersion")).startswith("delta-rs"):
         return
-    metrics = information.get("operationMetrics") or {}
+    metrics = dict(information.get("operationMetrics") or {})
+    if paths := metrics.get("files_removed"):  # A repair states the paths, as JSON text.
+        metrics["files_removed"] = len(json.loads(paths) if isinstance(paths, str) else paths)
     # Some operations count their change data files as added files.
     for kind, count in ("add", counts["add"] + counts["cdc"]), ("remove", counts["remove"]):
         for metric in ACTION_METRICS[kind]:

@@ -45,10 +45,29 @@ class TimePart(NamedTuple):
 
 @functools.lru_cache(maxsize=1024)
 def split_name(name: str) -> tuple[int | None, tuple[str, ...]]:
-    """Return the unit that a name such as event_hour or hour_of_day has, and its other words."""
-    words = re.split(r"[\W_]+", re.sub(r"[\W_]of[\W_].*", "", name))
+    """Return the unit that a name such as event_hour has, and its other words.
+
+    hour_of_day has no other words, because the day is the next coarser unit. day_of_week has some.
+    """
+    words, suffix = _split_words(name)
     units = {UNITS[word] for word in words if word in UNITS}
-    return units.pop() if len(units) == 1 else None, tuple(w for w in words if w not in UNITS)
+    unit = units.pop() if len(units) == 1 else None
+    if unit and [UNITS.get(word) for word in suffix[1:]] == [unit - 1]:
+        suffix = []
+    return unit, (*(word for word in words if word not in UNITS), *suffix)
+
+
+def _split_words(name: str) -> tuple[list[str], list[str]]:
+    """Return the words before "of", and the others."""
+    words = re.split(r"[\W_]+", name)
+    index = words.index("of", 1) if "of" in words[1:] else len(words)
+    return words[:index], words[index:]
+
+
+@functools.lru_cache(maxsize=1024)
+def _find_modifier_unit(name: str) -> int | None:
+    """Return the unit of a name in which another word follows it, such as day_part."""
+    return None if _split_words(name)[0][-1] in UNITS else split_name(name)[0]
 
 
 @functools.lru_cache(maxsize=4096)
@@ -63,6 +82,8 @@ def parse_part(name: str, value: str | TimeFields, default_unit: int = YEAR) -> 
         if unit < HOUR and (month := YEAR_AND_MONTH.fullmatch(value)):
             values = tuple(map(int, filter(None, month.groups())))
             return TimePart(YEAR, len(values), TimeFields(values))
+        if default_unit == MONTH and (date := parse_date(f"2000-{value}")):
+            return TimePart(MONTH, len(date.values), TimeFields(date.values[MONTH:], date.zone))
         if (unit == HOUR or ":" in value) and (clock := parse_clock(value)):
             return TimePart(HOUR, HOUR + len(clock.values), clock)
     if not (fields := _parse_whole_time(value) if isinstance(value, str) else value):
@@ -85,7 +106,8 @@ def split_datetime(value: datetime) -> TimeFields:
 def assemble_time(names: Sequence[str], values: Sequence[str | TimeFields | None]) -> float:
     """Return the seconds since 1970, or raise ValueError with the cause.
 
-    A part whose name has no unit follows the previous one. Parts that state one unit must agree.
+    A part whose name has no unit follows the previous one, as does day_part after a day. Parts that
+    state one unit must agree.
     """
     fields: dict[int, int] = {}
     padding: dict[int, int] = {}
@@ -93,7 +115,8 @@ def assemble_time(names: Sequence[str], values: Sequence[str | TimeFields | None
     for name, value in zip(names, values, strict=True):
         if not value:
             raise ValueError(f"{quote_text(name)} has no value")
-        if not (part := parse_part(name, value, next_unit)) or part.first_unit > SECOND:
+        unit_name = "" if _find_modifier_unit(name) in fields else name
+        if not (part := parse_part(unit_name, value, next_unit)) or part.first_unit > SECOND:
             raise ValueError(
                 f"{quote_text(name)} is no date, no clock such as 03:59 or 0359, and no later "
                 f"field of one or two digits; {LIST_ADVICE}"
@@ -105,7 +128,7 @@ def assemble_time(names: Sequence[str], values: Sequence[str | TimeFields | None
             elif fields.setdefault(unit, field) != field:
                 raise ValueError(
                     f"the parts differ in the {UNIT_NAMES[unit]}; list only the right ones in "
-                    "--time-column, and end a list of one with a comma"
+                    "--time-column, or end the name of the date with a comma"
                 )
         zone, next_unit = part.fields.zone or zone, part.stop_unit
     fields = padding | fields

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from typing import Any
 
 import numpy as np
@@ -34,6 +34,8 @@ from dualgap.schema.specification import EventTime
 NumberConverter = Callable[[NDArray[Any]], Seconds]
 
 MIN_SECONDS, MAX_SECONDS = -62_135_596_800, 253_402_300_799  # The years 1 to 9999.
+# Each batch of an unsorted file may have all 86,400 clocks of a day.
+MAX_CACHED_TIME_COUNT = 100_000
 
 
 def convert_times(
@@ -146,16 +148,20 @@ def _assemble_times(
         [values[index] or ("0" if name in optional else None) for index in indices[rows].tolist()]
         for name, values, indices in zip(names, distinct_values, part_indices, strict=True)
     )
-    seconds = np.full(len(rows), np.nan)
-    for index, combination in enumerate(zip(*combinations, strict=True)):
-        try:
-            seconds[index] = assemble_time(names, combination)
-        except ValueError:
-            continue
+    assemble = partial(_assemble_combination, tuple(names))
+    seconds = np.fromiter(map(assemble, *combinations), np.float64, len(rows))
     for name, values, indices in zip(names, distinct_values, part_indices, strict=True):
         valid_indices = np.unique(indices[rows[~np.isnan(seconds)]]).tolist()
         _require_fixed_width([values[index] for index in valid_indices], name)
     return seconds[keys]
+
+
+@lru_cache(maxsize=MAX_CACHED_TIME_COUNT)
+def _assemble_combination(names: tuple[str, ...], *values: str | TimeFields | None) -> float:
+    try:
+        return assemble_time(names, values)
+    except ValueError:
+        return np.nan
 
 
 def _require_fixed_width(values: Sequence[Any], name: str) -> None:
