@@ -18,7 +18,8 @@ and the pattern backtracked into digits. `--window` then deleted real rows, with
 | All files of a table are completed from one sample of every partition column | The columns that all files share: one old file would make an hourly table daily |
 | `hour` joins a timestamp whether or not that is midnight | Deciding by the value, which gives the files of hours 0 and 1 different columns |
 | `m` and `mm` have no unit | They are months in some layouts and minutes in others |
-| `dt,` is a list of one, which is not completed | An option. Each refusal of a doubtful hour needed a way to say no |
+| `dt,` gets only the parts that 0.4.0 added, and no refusal for an omitted hour | An option. Each refusal of a doubtful hour needed a way to say no |
+| A part must belong to the date, by its other words or by its position. Beyond the names of 0.4.0, it is added only for a missing unit that the resolution needs | Adding every name with a unit, which [joined other dates' hours and removed features](bugs/bug-unrelated-time-partitions.md) |
 | An epoch outside 1991 to 2049 is invalid only if most cells are doubtful | Refusing each: one device with a wrong clock would stop an hourly import. A comparison with the present would make rows depend on a clock |
 
 .NET ticks read as 1990, `YYMMDDHHMMSS` as 1978, and `YYMMDDHHMM` as 2052, which gave those bounds. `DDMMYYYYHHMMSS` of the first two days of a month still passes as milliseconds, as does `YYMMDDHHMM` before April 2025 as seconds.
@@ -40,4 +41,12 @@ Seconds for `dualgap import` of 2,000,000 rows with 10 features and one day of t
 | A date and an hour | 2.51, 2.62, 2.62 | 2.30, 2.30, 2.21 |
 | A date and a clock, 86,400 distinct | 3.11, 3.01, 3.18 | 3.54, 3.53, 3.80 |
 
-The last is 17% slower, because each distinct combination is assembled in Python.
+The last is 17% slower, because each distinct combination is assembled in Python. With one feature, a model tester measured 36 to 46%.
+The results are now cached across batches, up to 100,000 of them, or 33 MB in a parser. Seconds for 2,000,000 unsorted rows with one feature and 86,400 distinct clocks:
+
+| File | 8ed01b67 | With the cache |
+|---|---|---|
+| CSV | 9.14, 9.85, 8.55 | 6.16, 6.12, 6.03 |
+| Parquet | 3.51, 4.27, 4.48 | 5.53, 4.95, 5.03 |
+
+Parquet has only two batches, and remains 18% slower in the median, and 58% in the worst pair. The cache does not hold the clocks of several days that are shuffled together.

@@ -11,10 +11,10 @@
 | Log | Evidence |
 |---|---|
 | Iceberg | The numbers of data and delete files: those of the parent's list with the summary's changes, or without a parent the summary's totals |
-| Delta Lake, by delta-rs | The numbers of added and removed files in `commitInfo`, for each commit after the checkpoint |
+| Delta Lake, by delta-rs | The numbers of added and removed files in `commitInfo`, or the paths that a repair lists there, for each commit after the checkpoint |
 | Delta Lake, by any writer | The version checksum file, an empty commit, and a data file that is live twice |
 
-**Test.** The tests of cuts in `tests/lake/test_iceberg_manifests.py` and `tests/lake/test_delta_log.py`. They cut after every block, and after every line of eight operations.
+**Test.** The tests of cuts in `tests/lake/test_iceberg_manifests.py` and `tests/lake/test_delta_log.py`. They cut after every block, and after every line of nine operations.
 
 **Cost.** One more manifest list is read.
 
