@@ -58,10 +58,12 @@ class EventLogs:
             self.run_backtest: 1,
             self.import_copy: 1,
             self.correct_file: 2,
+            self.rerun_under_new_names: 1,
             self.restore_expired_file: 1,
             self.rotate_logs: 1.5,
             self.delete_by_path: 1.5,
             self.add_column: 1,
+            self.rename_column: 0.7,
             self.empty_file: 0.7,
             self.repeat_stream: 0.7,
         }
@@ -276,6 +278,17 @@ class EventLogs:
         if self.random.random() < 0.4:
             assert not self.send_import(), "doubled: a rerun was added without --overwrite"
         self.import_logs("overwrite", *["replace"] * (self.random.random() < 0.3))
+
+    def rerun_under_new_names(self):
+        """The same rows are in another order, and may be divided into two files."""
+        path = max(self.list_files(), key=lambda path: len(self.files[path]))
+        rows = self.random.sample(self.files[path], len(self.files[path]))
+        count = self.random.choice([1, 2])
+        for index in range(count):
+            self.write_rows(f"rerun/part-{index}.csv", rows[index::count])
+        self.send_import("rerun")
+        self.check_rows()
+        shutil.rmtree(self.root / "rerun")
 
     def restore_expired_file(self):
         """An export gives an expired file the current time, and is then undone."""

@@ -50,6 +50,7 @@ class SourceProperties(NamedTuple):
     absent_columns: tuple[str, ...]
     part_bounds: tuple[int, ...]
     column_mapping: list[tuple[str, ...]]
+    column_names: frozenset[str]
 
 
 def describe_source(
@@ -73,6 +74,7 @@ def describe_source(
         source.absent_columns,
         part_bounds,
         column_mapping,
+        frozenset(source.column_names if source.request.has_optional_columns else ()),
     )
 
 

@@ -155,6 +155,7 @@ class Source(ABC):
     specification: FeatureSpecification
     feature_count = 0  # As declared by the file or by the hash modulus.
     absent_columns: tuple[str, ...] = ()  # The optional columns that the file lacks.
+    column_names: Sequence[str] = ()  # Those of a table, including its Hive directories.
     keeps_cells = False
     part: range | None = None  # If set, read_chunks reads only between these two part bounds.
     position_unit = "row"

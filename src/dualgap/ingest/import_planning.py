@@ -96,7 +96,8 @@ class SourceDescription(msgspec.Struct, frozen=True):
     With an unhashed_chunk_count, content_digest is incomplete until add_chunk_digests.
     read_key is that of FilePath. is_recalled means that only it and content_digest are known, from
     a stored partition, and that the file must be described before it can be parsed.
-    stored_columns are those of a table that its data file has, or has a partition value for.
+    stored_columns are those of a table that its data file has, or has a partition value for. For
+    another file, they are set only with --feature-columns.
     byte_digest is that of Partition, and is completed like content_digest.
     """
 

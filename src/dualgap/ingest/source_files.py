@@ -158,6 +158,7 @@ def describe_file(
         properties.part_bounds,
         len(chunks) if is_chunked else 0,
         read_key,
+        stored_columns=properties.column_names,
         byte_digest=byte_hashers[0].hexdigest() if parameters else "",
     )
     if is_chunked and not defers_chunks:

@@ -70,7 +70,9 @@ def test_other_columns_are_ignored_and_absent_ones_are_reported(
 
     assert not import_table("0", create_hour(0), FIRST).absent_columns
     changed = create_hour(1).drop_columns("price").append_column("new", [np.arange(600) / 7])
-    result = import_table("1", changed, ReadOptions())
+    with pytest.raises(ConflictError, match=r"\['price'\].*\['new'\].*--ignore-columns"):
+        import_table("1", changed, ReadOptions())
+    result = import_table("1", changed, ReadOptions(ignore_columns="new"))
     assert result.absent_columns == {"price": 1}
     assert "column=price" in caplog.text
     assert [part.summary.nonzero_count for part in result.partitions][1] == 600
@@ -78,6 +80,30 @@ def test_other_columns_are_ignored_and_absent_ones_are_reported(
     assert not import_table("2", create_hour(2).drop_columns("price"), narrower).absent_columns
     hashing = shared_client.get_dataset(unique_name).specification.hashing
     assert (hashing.numeric_columns, hashing.categorical_columns) == (("price",), ("user",))
+
+
+def test_renamed_column_is_refused_until_its_new_name_is_listed(
+    shared_client, unique_name, write_table
+):
+    def import_hour(seed, names, options=None):
+        path = write_table(f"{seed}", create_hour(seed).rename_columns(names))
+        return shared_client.import_files(unique_name, path, options or ReadOptions())
+
+    import_hour(0, {}, FIRST)
+    import_hour(1, {"trace": "request"})
+    with pytest.raises(ConflictError, match=r"\['user'\].*\['user_id'\].*--feature-columns"):
+        import_hour(2, {"user": "user_id"})
+    result = import_hour(2, {"user": "user_id"}, ReadOptions(feature_columns=("user_id", "price")))
+    assert result.added[0].summary.nonzero_count > 1150
+    for seed, names in (3, {}), (4, {"trace": "span"}):
+        assert import_hour(seed, {"user": "user_id"} | names).added
+    assert import_hour(5, {}).added
+
+
+def test_column_may_vanish_beside_known_ones(shared_client, unique_name, write_table):
+    shared_client.import_files(unique_name, write_table("0", create_hour(0)), FIRST)
+    path = write_table("1", create_hour(1).drop_columns("price"))
+    assert shared_client.import_files(unique_name, path).absent_columns == {"price": 1}
 
 
 @EXTENSIONS

@@ -50,7 +50,7 @@ class TableSource(Source):
     def resolve_columns(self, stored_schema: TableSchema) -> None:
         request = self.request
         schema = stored_schema.add_partition_columns(request).add_absent_columns(request)
-        self._schema = schema
+        self._schema, self.column_names = schema, schema.names
         self.specification = resolve_specification(schema, request)
         assert self.specification.hashing
         self.hashing = self.specification.hashing
