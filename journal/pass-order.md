@@ -104,3 +104,15 @@ Larger workers have the new order. Before and after:
 
 The last read 979 MB instead of 971, and mapped 128 MB at most instead of 143. A worker with 2e7 rows made 5,700 requests to the disk per round instead of 2,000, and in that single run its pass took 3.4 s instead of 2.1.
 The cost of eight dictionaries is probably the mispredicted test for an alias. Moving those entries to the private list before the steps is untried.
+
+## Independent check
+
+A model tester found no false gap. Of the 25 real cells of the round table, 23 are unchanged, goodbooks with logistic L1 fell from 21 to 18, and its lasso rose from 30 to 53.
+The new order of tiles triggers that, but the stall near a gap of 6e-4 is older, and its length is noise:
+
+| Workers | 16 | 60 | 61 | 62 | 63 | 64 | 65 | 66 | Geometric mean |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 20 | 16 | 27 | 31 | 26 | 30 | 33 | 19 | 24.5 |
+| Now | 14 | 15 | 28 | 35 | 14 | 53 | 24 | 40 | 24.9 |
+
+The ported tests checked the bound on mapped pages only between windows. The simulated source checks it at every request again.

@@ -186,7 +186,7 @@ class Workload:
         )
         for start in range(len(identities) - WINDOW_HOURS + 1):
             window = identities[start : start + WINDOW_HOURS]
-            expiry = 3600 * HOURS[window[0]], {}
+            expiry = 3600 * HOURS[window[0]], 3600 * WINDOW_HOURS, {}
             await self._import_partitions("hours", window[-1:] if start else window, expiry)
             if start:
                 await self._client.send_change(api.DeleteDataset("hours", (identities[start - 1],)))

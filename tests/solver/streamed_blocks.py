@@ -1,5 +1,6 @@
 """Blocks in simulated cache files, which record the pages that are requested."""
 
+from dualgap.solver.local import windows
 from dualgap.solver.local.block_table import PackedBlock
 
 
@@ -13,6 +14,11 @@ class Source:
     def prefetch_pages(self, addresses=None):
         self.requests.append((self, addresses or self.addresses))
         self.read_byte_count += len(addresses or self.addresses)
+        if addresses:
+            max_byte_count = windows.MAPPED_WINDOW_COUNT * windows.WINDOW_BYTE_COUNT
+            assert sum(len(item) for _, item in self.requests) <= 1.05 * max_byte_count
+        else:
+            assert len(self.requests) <= windows.MAPPED_WINDOW_COUNT * windows.WINDOW_SOURCE_COUNT
 
     def release_pages(self, addresses=None):
         self.requests.remove((self, addresses or self.addresses))
