@@ -25,7 +25,40 @@
 | Match a client's relative path | It names another file in another working directory |
 | Read an outdated partition again only if its file has the added column | An unchanged object is described from the stored record, which does not know its columns. So each is read once, and replaced even if its rows are equal |
 
+## The directory of a worker's file
+
+A worker's paths are relative, so a name is only half of the answer. Release 0.4.0 compared node ids, and took a file of a URI or of more than 8 workers for one of every worker.
+That [lost and doubled rows](bugs/bug-path-in-another-import-directory.md). `WorkerDirectories.compare_paths` is now the one rule, with `FilePath.directory_key` and `is_shared`.
+
+| The stored path has | Result |
+|---|---|
+| A worker that has answered | The same, if that worker lists the file |
+| No such worker, and the listed key | The same if it was shared, and otherwise unknown |
+| A shared key that no worker has | Unknown |
+| Another key | Different |
+| No key (0.4.0) | The same without workers, unknown with several former ones, and different with one. The next import that lists the file stores the key |
+
+A match without a common node id is unknown if the file may be that of another partition with the name. That protects the records of 0.4.0, and two file systems with one key.
+Unknown deletes and releases nothing, and refuses only a file that neither continues nor corrects a partition.
+
+These options were rejected by reasoning, not built:
+
+| Option | Why not |
+|---|---|
+| Store all node ids | They do not outlast spot instances, and 400 ids for each of 1,352 files are megabytes |
+| A marker file in the directory | A listing writes nothing, and the mount may be read-only |
+| The key alone | Machines of one image have equal paths and inode numbers |
+| A device number in the key | Each machine numbers its network mounts itself |
+| The heartbeat's digest of the URI | It covers the query, whose token rotates |
+| Refuse every name of a former worker | Each replaced worker with its own disk would stop the hourly import |
+| Use one listing for each URI | It would silently omit the files of a worker whose environment names another endpoint |
+
+Undecidable cases remain. A former worker's unshared directory that returns under another path or inode number looks like a new disk, so only the comparison of rows notices a correction.
+Two shared file systems with one key, whose recorded workers have left or were more than 8, count as one until both have had a file of the name.
+
 ## Costs
+
+A worker's path is about 24 bytes larger, or 35 if it is shared. Separate copies of one file name all their workers, also beyond 8.
 
 A former path is hashed in each import that lists only the copy. Without event times, a link that leads to a new file needs `--append` or `--overwrite`, like any reused name.
 The first `--replace` or `--overwrite` after a column was added parses the listed files again, and their duals start from zero.

@@ -24,7 +24,7 @@ class FileListing(msgspec.Struct, frozen=True):
 
     Those and the files' names are relative to the import directory. empty_paths are the requested
     paths without files. is_remote means that the import directory is a URI. If the only path
-    is a table, table has its files instead.
+    is a table, table has its files instead. directory_key is that of FilePath.
     """
 
     files: tuple[ListedFile, ...]
@@ -32,6 +32,7 @@ class FileListing(msgspec.Struct, frozen=True):
     empty_paths: tuple[str, ...]
     is_remote: bool = False
     table: TableListing | None = None
+    directory_key: int = 0
 
 
 class ListWorkerFiles(Request[FileListing | None], frozen=True):

@@ -1,13 +1,16 @@
 """Finds the partitions that a path names. Partition.paths is the only record of that."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from posixpath import dirname, isabs
+from typing import Literal
 
 from msgspec.structs import replace
 
 from dualgap.protocol.intervals import count_interval_rows
 from dualgap.protocol.records import FilePath, Partition
+
+DirectoryMatch = Literal["same", "probable", "unknown", "different"]
 
 
 def list_names(path: FilePath) -> list[str]:
@@ -60,16 +63,61 @@ def match_selector(partitions: Iterable[Partition], *selectors: str) -> list[Par
     return [part for part in partitions if any(x in selectors for x in list_selectors(part))]
 
 
-class PathIndex:
-    """The files of one listing. One path on two workers' disks names two files."""
+class WorkerDirectories:
+    """The import directories of the workers that have answered a listing, by their keys."""
 
-    def __init__(self, files: Sequence[Partition]) -> None:
-        self._files = defaultdict[tuple[str, str], list[Partition]](list)
+    def __init__(self, directory_keys: Mapping[str, int]) -> None:
+        self._keys_by_worker, self._keys = directory_keys, set(directory_keys.values())
+
+    def list_answering_workers(self, path: FilePath) -> list[str]:
+        return [node_id for node_id in path.workers or () if node_id in self._keys_by_worker]
+
+    def compare_paths(self, stored: FilePath, listed: FilePath) -> DirectoryMatch:
+        """Return whether both are in one import directory, so that equal names are one file.
+
+        A worker of stored that has answered decides that. Otherwise directory_key does, which can
+        collide: machines that were started from one image have equal paths and inode numbers.
+        """
+        if stored.workers is None or listed.workers is None:
+            return "same"
+        if node_ids := self.list_answering_workers(stored):
+            if listed.workers:
+                return "different" if set(listed.workers).isdisjoint(node_ids) else "same"
+            keys = map(self._keys_by_worker.__getitem__, node_ids)
+            return "probable" if listed.directory_key in keys else "different"
+        if not stored.directory_key:  # Releases up to 0.4.0 stored neither it nor is_shared.
+            if not stored.workers:
+                return "probable"
+            return "unknown" if len(stored.workers) > 1 else "different"
+        if stored.directory_key == listed.directory_key:
+            return "probable" if stored.is_shared else "unknown"
+        may_have_moved = stored.is_shared and stored.directory_key not in self._keys
+        return "unknown" if may_have_moved else "different"
+
+
+class PathIndex:
+    """The files of one listing. One path in two import directories names two files."""
+
+    def __init__(
+        self,
+        stored: Sequence[Partition],
+        files: Sequence[Partition],
+        directory_keys: Mapping[str, int] | None = None,
+    ) -> None:
+        self._files = defaultdict[tuple[str, str | int], list[tuple[FilePath, Partition]]](list)
         for file in files:
             for path in file.paths:
                 for name in (path.resolved, *path.aliases):
-                    for node_id in ("*", *(path.workers or ("",))):
-                        self._files[name, node_id].append(file)
+                    for key in ("*", path.directory_key, *(path.workers or ("",))):
+                        self._files[name, key].append((path, file))
+        self._stored = defaultdict[str, list[tuple[FilePath, str]]](list)
+        for part in stored:
+            for path in (path for path in part.paths if not path.is_reused):
+                self._stored[path.resolved].append((path, part.identity))
+        if directory_keys is None:
+            paths = (path for file in files for path in file.paths)
+            directory_keys = {x: path.directory_key for path in paths for x in path.workers or ()}
+        self._directories = WorkerDirectories(directory_keys)
 
     def find_files(self, partition: Partition) -> list[Partition]:
         """Return the listed files that have a path of partition.
@@ -100,6 +148,21 @@ class PathIndex:
             if path.is_reused == _has_similar_times(partition, file)
         ]
 
+    def find_undecidable_files(self, partition: Partition, is_overwrite: bool) -> list[Partition]:
+        """Return the files with a name and similar times of partition, in an unknown directory.
+
+        A new worker's file under the name of a former worker's own is routine without --overwrite.
+        """
+        return [
+            file
+            for path in partition.paths
+            if not path.is_reused
+            if is_overwrite or path.is_shared or not path.directory_key
+            for name in list_names(path)
+            for file in self._find_at(path, name, "unknown")
+            if _has_similar_times(partition, file)
+        ]
+
     def release_paths(self, partition: Partition, owners: Collection[str]) -> Partition:
         """Mark the names of partition that now lead to a file whose identity is in owners."""
         paths: list[FilePath] = []
@@ -121,9 +184,33 @@ class PathIndex:
         paths = (path for path in partition.paths if not path.is_reused)
         return [x for path in paths for name in list_names(path) for x in self._find_at(path, name)]
 
-    def _find_at(self, path: FilePath, name: str) -> Iterator[Partition]:
-        for node_id in (*path.workers, "") if path.workers else ("*",):
-            yield from self._files.get((name, node_id), ())
+    def _find_at(
+        self, path: FilePath, name: str, expected: DirectoryMatch = "same"
+    ) -> Iterator[Partition]:
+        keys: Sequence[str | int] = ["*"]  # The others only select fewer candidates.
+        if node_ids := self._directories.list_answering_workers(path):
+            keys = [*node_ids, ""]
+        elif path.workers and not path.is_shared and (path.directory_key or not path.workers[1:]):
+            keys = [path.directory_key, ""] if path.directory_key else [""]
+        for listed, file in (item for key in keys for item in self._files.get((name, key), ())):
+            match = self._directories.compare_paths(path, listed)
+            if match == "probable":
+                match = "unknown" if self._has_other_owner(path, listed) else "same"
+            if match == expected:
+                yield file
+
+    def _has_other_owner(self, path: FilePath, listed: FilePath) -> bool:
+        """Whether listed may be another stored file, whose rows are in listed or in no file."""
+        digests = {item.content_digest for item, _ in self._files[listed.resolved, "*"]}
+        owners = self._stored.get(listed.resolved, ())
+        identities = {identity for other, identity in owners if other == path}
+        return any(
+            identity not in identities
+            and other.workers is not None
+            and self._directories.compare_paths(other, listed) in ("same", "probable")
+            and other.content_digest not in digests - {listed.content_digest}
+            for other, identity in owners
+        )
 
 
 def _has_similar_times(partition: Partition, file: Partition) -> bool:

@@ -109,6 +109,7 @@ def decide_import(
     earlier_versions: Iterable[Mapping[str, Partition]] = (),
     window: Window = NO_WINDOW,
     outdated: Collection[str] = (),
+    directory_keys: Mapping[str, int] | None = None,
 ) -> ImportResult:
     """Return the result of importing files, or raise ConflictError.
 
@@ -116,12 +117,13 @@ def decide_import(
     partition of each pair in prefixes starts with the rows of the first. named_paths are the
     arguments of --on-workers. Each of earlier_versions has the new files by identity, as they are
     read with the fewer columns of some stored partitions. window is the dataset's. A file replaces
-    a partition whose identity is in outdated even if their rows are equal.
+    a partition whose identity is in outdated even if their rows are equal. directory_keys are those
+    of the listing, and None means that only the workers of files have answered.
     """
     by_priority = sorted([*stored, *files], key=lambda part: part.identity in outdated)
     relations = _RowRelations(by_priority, prefixes)
     listed = _merge_copies(files, relations)
-    path_index = PathIndex(files)
+    path_index = PathIndex(stored, files, directory_keys)
 
     # Each earlier partition has a successor among the listed ones, stays, or is deleted.
     earlier = [part for part in stored if part.summary.row_count]
@@ -161,6 +163,10 @@ def decide_import(
         for file in path_index.find_ambiguous_files(part) if rules.overwrite else ():
             if relations.find_superset(file, unplaced):
                 raise ConflictError(_describe_ambiguity(file, part))
+        if rules.overwrite or not (rules.replace or rules.append):
+            for file in path_index.find_undecidable_files(part, rules.overwrite):
+                if relations.find_superset(file, unplaced):
+                    raise ConflictError(_describe_unknown_directory(file, part))
         owners = {
             file.identity
             for file in path_index.list_files(part)
@@ -333,6 +339,15 @@ def _describe_ambiguity(file: Partition, partition: Partition) -> str:
         f"{file.name}: partition {partition.name!r} was imported from this path, but also has "
         "another, so this file may correct it or have new rows. For a correction, first run "
         f"`dualgap dataset delete --partition {partition.identity}`; otherwise omit --overwrite"
+    )
+
+
+def _describe_unknown_directory(file: Partition, partition: Partition) -> str:
+    return (
+        f"{file.name}: partition {partition.name!r} was imported from this path, and it is unknown "
+        "whether that was in the same --import-directory. For a correction, first run "
+        f"`dualgap dataset delete --partition {partition.identity}`; otherwise pass --append "
+        "without --overwrite"
     )
 
 

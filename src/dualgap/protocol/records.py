@@ -22,7 +22,7 @@ from dualgap.storage.digests import Digest, compute_digest
 
 JobState = Literal["queued", "running", "certified", "failed", "cancelled"]
 
-# A file that more workers have counts as one of every worker.
+# A file that more workers share is recorded only by its directory_key.
 MAX_RECORDED_WORKERS = 8
 
 
@@ -60,7 +60,9 @@ class FilePath(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Where an import has listed a file. A worker's paths are relative to its import directory.
 
     resolved has no symbolic links, and aliases are the other paths under which the file was named.
-    workers had the file; it is empty if all could read it, and None for a file of the client.
+    workers had the file. It is empty for a URI or a widely shared file, and None for the client's.
+    directory_key hashes the import directory's URI, or its path and inode number. It is 0 up to
+    release 0.4.0. is_shared is set for a URI, or if several workers had one fingerprint.
     is_reused means that a later import has listed other rows under this path.
     read_key hashes the fingerprint and the read options of an object or of a table's data file. An
     import that lists the same again need not read the file. It is 0 if that would be unsafe.
@@ -72,6 +74,8 @@ class FilePath(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     content_digest: Digest = ""
     is_reused: bool = False
     read_key: int = 0
+    directory_key: int = 0
+    is_shared: bool = False
 
 
 class Partition(msgspec.Struct, frozen=True, gc=False, cache_hash=True):

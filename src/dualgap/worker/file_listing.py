@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.files.listing import list_files, require_unmoved, select_distinct_files
 from dualgap.files.locations import Location, RemotePath, parse_location
+from dualgap.ingest.import_planning import compute_file_key
 from dualgap.ingest.source_files import inspect_file
 from dualgap.operations.import_requests import FileListing, ListedFile
 
@@ -61,7 +62,14 @@ def create_listing(directory: Location, names: tuple[str, ...]) -> FileListing:
             require_unmoved(file, states[file])
         files.append(ListedFile(inspected, resolved, tuple(sorted(aliases[target] - {resolved}))))
     empty_paths = tuple(name for name, found in zip(names, listing, strict=True) if not found)
-    return FileListing(tuple(files), named_paths, empty_paths, isinstance(root, RemotePath))
+    is_remote, key = isinstance(root, RemotePath), _compute_directory_key(root)
+    return FileListing(tuple(files), named_paths, empty_paths, is_remote, directory_key=key)
+
+
+def _compute_directory_key(root: Location) -> int:
+    """Omit the query of a URI, whose token may rotate, and the device number of a mount."""
+    inode = root.stat().st_ino if isinstance(root, Path) and root.exists() else 0
+    return compute_file_key(f"{str(root)!a} {inode}")
 
 
 def _normalize_name(directory: Location, name: str) -> str | None:

@@ -236,7 +236,16 @@ class _ImportPlanner:
         named_paths = frozenset[str]().union(*listing.named_paths.values())
         window = get_window(record or Dataset(specification, ()))
         result = await run_blocking(
-            decide_import, stored, files, prefixes, named_paths, rules, versions, window, outdated
+            decide_import,
+            stored,
+            files,
+            prefixes,
+            named_paths,
+            rules,
+            versions,
+            window,
+            outdated,
+            listing.directory_keys,
         )
         omitted_keys = [*listing.expired_keys, *map(get_content_key, copies)]
         if not select_expired_keys(record, get_min_interval(result)).issuperset(omitted_keys):

@@ -35,7 +35,8 @@ class Listing:
     named_paths maps each argument to its forms with and without symbolic links, which are absolute
     or relative to the import directories. empty_paths are those under which no worker has a file.
     expired_keys and expired_paths are those of the files that sources omits. With snapshot, the
-    sources are the data files of a table.
+    sources are the data files of a table. directory_keys has FilePath.directory_key of each worker
+    that has answered, with or without files.
 
     inspect_files(names, stored) returns the present files among names, without a listing of their
     directories. It takes the names of the stored paths for which can_inspect is true.
@@ -49,6 +50,7 @@ class Listing:
     expired_paths: Sequence[FilePath] = ()
     can_inspect: Callable[[FilePath], bool] = lambda _: False
     inspect_files: FileInspector | None = None
+    directory_keys: Mapping[str, int] = field(default_factory=dict)
 
     def list_paths(self) -> list[FilePath]:
         return [*(path for source in self.sources for path in source.paths), *self.expired_paths]

@@ -10,6 +10,7 @@ from dualgap.client.datasets.sources import Listing
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.files.listing import HIDDEN_NAME
 from dualgap.protocol.file_paths import (
+    WorkerDirectories,
     find_relative_name,
     list_names,
     list_owned_names,
@@ -22,6 +23,7 @@ from dualgap.protocol.records import FilePath, Partition
 class UnlistedPaths:
     def __init__(self, listing: Listing, stored: Sequence[Partition]) -> None:
         self._listing, self._stored = listing, stored
+        self._directories = WorkerDirectories(listing.directory_keys)
         paths = listing.list_paths()
         self._listed_names = {name for path in paths for name in (path.resolved, *path.aliases)}
 
@@ -83,7 +85,7 @@ class UnlistedPaths:
                 for current in found[name] if name in names and not path.is_reused else ():
                     if current.content_digest == path.content_digest:
                         yield current
-                    elif not current.workers or {*current.workers} & {*(path.workers or ())}:
+                    elif self._directories.compare_paths(path, current) in ("same", "probable"):
                         yield release_name(path, name)
 
         updated = {}

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import pairwise, starmap
 
@@ -80,6 +80,7 @@ class WorkerFiles:
             set(self._paths).intersection(*(item.empty_paths for _, item in listings))
         )
         keys = {listed: listed.file.compute_key() for _, item in listings for listed in item.files}
+        directory_keys = {worker.node_id: item.directory_key for worker, item in listings}
         expired = {key: listed for listed, key in keys.items() if key in expired_keys}
 
         async def inspect_files(
@@ -97,6 +98,7 @@ class WorkerFiles:
             [FilePath(listed.resolved, listed.aliases, ()) for listed in expired.values()],
             lambda path: path.workers is not None,
             inspect_files,
+            directory_keys,
         )
         if not (locations := _assign_workers(listings, expired_keys)):
             return listing
@@ -116,6 +118,8 @@ class WorkerFiles:
         known = recall_descriptions((listed.file for listed in locations), options, stored)
         known = {file: replace(item, name=file.name) for file, item in known.items()}
         known |= self._descriptions
+        for file in _list_conflicting_files(listings):
+            known.pop(file, None)  # Describing the outdated version fails the import.
         new = {key: item for key, item in locations.items() if key.file not in known}
         new_byte_count = sum(listed.file.byte_count for listed in new)
         await gather_results(map(describe_files, _batch_files(new)))
@@ -129,6 +133,19 @@ class WorkerFiles:
             [known[group[0].file] for group in groups], options
         )
         remote_ids = {worker.node_id for worker, item in listings if item.is_remote}
+
+        def create_path(listed: ListedFile) -> FilePath:
+            node_ids = tuple(sorted(worker.node_id for worker in locations[listed]))
+            is_remote = not remote_ids.isdisjoint(node_ids)
+            return FilePath(
+                listed.resolved,
+                listed.aliases,
+                () if is_remote or len(node_ids) > MAX_RECORDED_WORKERS else node_ids,
+                known[listed.file].content_digest,
+                read_key=known[listed.file].read_key,
+                directory_key=directory_keys[node_ids[0]],
+                is_shared=is_remote or len(node_ids) > 1,
+            )
 
         def create_source(group: list[ListedFile], description: SourceDescription) -> Source:
             file = group[0].file
@@ -150,19 +167,9 @@ class WorkerFiles:
                 partition: Partition = await self._run_operation(locations[group[0]], request)
                 return partition
 
-            workers = defaultdict[FilePath, set[str]](set)
-            for listed in group:
-                path = FilePath(listed.resolved, listed.aliases, (), description.content_digest)
-                path = replace(path, read_key=known[listed.file].read_key)
-                workers[path].update(worker.node_id for worker in locations[listed])
-            paths = (
-                path
-                if len(node_ids) > MAX_RECORDED_WORKERS or node_ids & remote_ids
-                else replace(path, workers=tuple(sorted(node_ids)))
-                for path, node_ids in workers.items()
-            )
+            paths = _merge_local_copies(map(create_path, group))
             file_keys = tuple(listed.file.compute_key() for listed in group)
-            return Source(description, count_sample, write_partition, tuple(paths), file_keys)
+            return Source(description, count_sample, write_partition, paths, file_keys)
 
         sources = list(map(create_source, groups, descriptions))
         return dataclasses.replace(listing, sources=sources)
@@ -237,6 +244,29 @@ class WorkerFiles:
 
 def _get_key(table: TableListing) -> object:
     return table.snapshot.get_key(), table.schema.key, tuple(file.key for file in table.files)
+
+
+def _list_conflicting_files(listings: Sequence[tuple[NodeStatus, FileListing]]) -> list[SourceFile]:
+    """Return the files at a path that has several fingerprints under one directory_key."""
+    versions = defaultdict[tuple[int, str], set[SourceFile]](set)
+    for _, listing in listings:
+        for listed in listing.files:
+            versions[listing.directory_key, listed.resolved].add(listed.file)
+    return [file for files in versions.values() if len(files) > 1 for file in files]
+
+
+def _merge_local_copies(paths: Iterable[FilePath]) -> tuple[FilePath, ...]:
+    """Store the unshared copies at one path as one FilePath, which names all their workers."""
+    groups = defaultdict[FilePath, list[FilePath]](list)
+    for path in paths:
+        groups[path if path.is_shared else replace(path, workers=(), directory_key=0)].append(path)
+    return tuple(
+        replace(
+            min(group, key=lambda path: path.directory_key),
+            workers=tuple(sorted({node_id for path in group for node_id in path.workers or ()})),
+        )
+        for group in groups.values()
+    )
 
 
 def _assign_workers(

@@ -1,0 +1,80 @@
+"""Equal paths name one file only in one import directory, whichever workers list it."""
+
+import pytest
+
+from dualgap.client.datasets import worker_sources
+from dualgap.errors import ConflictError, InvalidInputError
+from tests.client.datasets.test_absent_uri_workers import uri_workers as uri_workers
+from tests.files.object_stores import bucket as bucket
+from tests.helpers import wait_until
+from tests.ingest.support import format_rows, omit_workers, start_worker_disks, write_rows
+
+OVERWRITE = {"replace": False, "overwrite": True}
+
+
+def test_overwrite_keeps_the_partition_of_another_uri(uri_workers, bucket):
+    bucket.put_objects({"second/logs/hour-1": format_rows(6)})
+    assert uri_workers.import_files(**OVERWRITE) == [5, 6, 7]
+    with omit_workers("c"):
+        assert uri_workers.import_files(**OVERWRITE) == [5, 6, 7]
+    bucket.client.delete_object(Bucket="logs", Key="ads/second/logs/hour-1")
+    assert uri_workers.import_files(**OVERWRITE) == [5, 6, 7]
+    bucket.put_objects({"first/logs/hour-1": format_rows(4)})
+    assert uri_workers.import_files(**OVERWRITE) == [4, 6, 7]
+
+
+def test_object_that_is_replaced_between_listings_is_refused(uri_workers, bucket, monkeypatch):
+    async def list_around_replacement(*arguments):
+        earlier = [item for item in await list_all_files(*arguments) if item[0].node_id == "a"]
+        bucket.put_objects({"first/logs/hour-1": format_rows(6)})
+        later = [item for item in await list_all_files(*arguments) if item[0].node_id != "a"]
+        return earlier + later
+
+    def has_read_key():
+        uri_workers.import_files(**OVERWRITE)
+        return uri_workers.client.get_dataset("logs").partitions[0].paths[0].read_key
+
+    wait_until(has_read_key)
+    list_all_files = worker_sources._list_all_files
+    with monkeypatch.context() as patch:
+        patch.setattr(worker_sources, "_list_all_files", list_around_replacement)
+        with pytest.raises(InvalidInputError, match="hour-1 was modified during the import"):
+            uri_workers.import_files(**OVERWRITE)
+    assert uri_workers.import_files(**OVERWRITE) == [6, 7]
+
+
+@pytest.mark.parametrize("row_count", [0, 3])
+def test_copies_on_many_workers_are_not_the_file_of_another_worker(disks, monkeypatch, row_count):
+    monkeypatch.setattr(worker_sources, "MAX_RECORDED_WORKERS", 1)
+    path = write_rows(disks / "a/logs/hour-1", 5)
+    write_rows(disks / "a/logs/hour-2", 7)
+    for node_id in "bc":
+        write_rows(disks / node_id / "logs/hour-1", row_count)
+    expected = disks.import_files(**OVERWRITE)
+    path.unlink()
+    assert disks.import_files(**OVERWRITE) == expected
+    assert 5 in expected
+
+
+def test_correction_follows_the_directory_to_other_workers(tmp_path):
+    with start_worker_disks(tmp_path) as disks:
+        disks.start_worker("d", "a")
+        disks.start_worker("e", "a")
+        disks.start_worker("f", "b")
+        write_rows(disks / "a/logs/shared", 5)
+        write_rows(disks / "b/logs/local", 7)
+        with omit_workers("e", "f"):
+            assert disks.import_files(**OVERWRITE) == [5, 7]
+        with omit_workers("a", "b", "d"):
+            write_rows(disks / "a/logs/shared", 6)
+            with pytest.raises(ConflictError, match="pass --overwrite"):
+                disks.import_files("logs/shared", replace=False)
+            assert disks.import_files("logs/shared", **OVERWRITE) == [6, 7]
+
+            # A machine that was started from the same image would have the same directory_key.
+            write_rows(disks / "b/logs/local", 8)
+            with pytest.raises(ConflictError, match="the same --import-directory"):
+                disks.import_files(**OVERWRITE)
+            identity = disks.client.get_dataset("logs").partitions[0].identity
+            disks.client.delete_partitions("logs", selectors=[identity])
+            assert disks.import_files(**OVERWRITE) == [6, 8]
