@@ -5,6 +5,7 @@ It uses no code of the product. Rows are tuples of LIBSVM lines, and a location 
 
 import itertools
 import re
+from collections import Counter
 from dataclasses import dataclass
 from functools import cache
 
@@ -82,8 +83,19 @@ def collect_run_windows(rows):
     return collect_windows(runs, DETECTED_RUN_COUNT)
 
 
+@cache
+def may_be_cyclic(rows):
+    """Whether most sampled windows of features can recur, with a probability above 1e-8."""
+    features = [row.partition(" ")[2] for row, _ in itertools.groupby(rows)]
+    starts = range(len(features) - MIN_DETECTED_ROW_COUNT + 1)
+    counts = Counter(tuple(features[start : start + MIN_DETECTED_ROW_COUNT]) for start in starts)
+    return 6 * sum(count > 1 for count in counts.values()) > len(counts)
+
+
 def must_detect_overlap(rows, other):
     """Every window is an anchor, or all anchors miss the run with a probability below 1e-8."""
+    if may_be_cyclic(rows) or may_be_cyclic(other):
+        return False  # A file that repeats a cycle of features has no anchors.
     first, second = map(collect_run_windows, (rows, other))
     total_count = max(len(first), len(second)) + DETECTED_RUN_COUNT - MIN_DETECTED_ROW_COUNT
     return len(first & second) >= (1 if total_count <= ANCHOR_COUNT else total_count / 4)
