@@ -78,3 +78,19 @@ def test_correction_follows_the_directory_to_other_workers(tmp_path):
             identity = disks.client.get_dataset("logs").partitions[0].identity
             disks.client.delete_partitions("logs", selectors=[identity])
             assert disks.import_files(**OVERWRITE) == [6, 8]
+
+
+def test_shared_file_has_the_directory_key_of_each_mount(disks, monkeypatch):
+    """A hard link has the fingerprint of its target, like a second mount of a file system."""
+
+    def write_shared_file(row_count):
+        path = write_rows(disks / "a/logs/hour-1", row_count)
+        (disks / "b/logs/hour-1").unlink(missing_ok=True)
+        (disks / "b/logs/hour-1").hardlink_to(path)
+
+    monkeypatch.setattr(worker_sources, "MAX_RECORDED_WORKERS", 0)
+    write_shared_file(5)
+    assert disks.import_files(**OVERWRITE) == [5]
+    write_shared_file(6)
+    with omit_workers("a"):
+        assert disks.import_files(**OVERWRITE) == [6]

@@ -107,8 +107,9 @@ class PathIndex:
         self._files = defaultdict[tuple[str, str | int], list[tuple[FilePath, Partition]]](list)
         for file in files:
             for path in file.paths:
+                keys: list[str | int] = ["*", path.directory_key, *(path.workers or ("",))]
                 for name in (path.resolved, *path.aliases):
-                    for key in ("*", path.directory_key, *(path.workers or ("",))):
+                    for key in keys:
                         self._files[name, key].append((path, file))
         self._stored = defaultdict[str, list[tuple[FilePath, str]]](list)
         for part in stored:

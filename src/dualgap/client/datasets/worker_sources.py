@@ -134,18 +134,22 @@ class WorkerFiles:
         )
         remote_ids = {worker.node_id for worker, item in listings if item.is_remote}
 
-        def create_path(listed: ListedFile) -> FilePath:
-            node_ids = tuple(sorted(worker.node_id for worker in locations[listed]))
-            is_remote = not remote_ids.isdisjoint(node_ids)
-            return FilePath(
-                listed.resolved,
-                listed.aliases,
-                () if is_remote or len(node_ids) > MAX_RECORDED_WORKERS else node_ids,
-                known[listed.file].content_digest,
-                read_key=known[listed.file].read_key,
-                directory_key=directory_keys[node_ids[0]],
-                is_shared=is_remote or len(node_ids) > 1,
-            )
+        def create_paths(listed: ListedFile) -> Iterator[FilePath]:
+            """Workers that mount one file system at different paths have different keys."""
+            node_ids = defaultdict[int, list[str]](list)
+            for worker in locations[listed]:
+                node_ids[directory_keys[worker.node_id]].append(worker.node_id)
+            for key, ids in sorted(node_ids.items()):
+                is_remote = not remote_ids.isdisjoint(ids)
+                yield FilePath(
+                    listed.resolved,
+                    listed.aliases,
+                    () if is_remote or len(ids) > MAX_RECORDED_WORKERS else tuple(ids),
+                    known[listed.file].content_digest,
+                    read_key=known[listed.file].read_key,
+                    directory_key=key,
+                    is_shared=is_remote or len(locations[listed]) > 1,
+                )
 
         def create_source(group: list[ListedFile], description: SourceDescription) -> Source:
             file = group[0].file
@@ -167,7 +171,7 @@ class WorkerFiles:
                 partition: Partition = await self._run_operation(locations[group[0]], request)
                 return partition
 
-            paths = _merge_local_copies(map(create_path, group))
+            paths = _merge_local_copies(path for listed in group for path in create_paths(listed))
             file_keys = tuple(listed.file.compute_key() for listed in group)
             return Source(description, count_sample, write_partition, paths, file_keys)
 
