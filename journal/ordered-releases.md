@@ -30,3 +30,15 @@ staging model, a withdrawn file) and when retention removed the version. Its che
 ## Cost
 
 A promotion with the option reads two plans, or up to seven after a rollback. A model can retain the weights of one more version. The root's record version is 4.
+
+## Corrections after an independent test
+
+A model tester undid a rollback in three more ways, and found two errors in the times.
+
+| Case | First version | Now |
+|---|---|---|
+| An hour is written again in another order | Its digest was new | The unknown partitions are compared with those that they replace, by the additive feature digest, the intervals, and the sums of labels and weights. A correction that only exchanges labels therefore waits for the next hour |
+| A longer window adds only older rows | They were new | Rows before all released ones do not count |
+| `model delete`, then `model load` | Nothing was left to compare | The record keeps `last_release_time`. Without event times this case stays undetected |
+| Local times 9 h ahead | Both were capped, so every source was newer | Only a release that is over 14 h ahead is capped |
+| The resolution grows to 24 h | The interval's start went back | The source's end is compared with the release's start |

@@ -15,7 +15,7 @@ def train_model(shared_client, unique_name):
     """Return a new staging model for each call, so that no retention links the calls."""
     names = (f"{unique_name}-{index}" for index in range(100))
 
-    def train_model(*hours, row_count=40):
+    def train_model(*hours, row_count=40, step=1, resolution=None):
         name = next(names)
         for hour in hours:
             columns = {
@@ -23,8 +23,15 @@ def train_model(shared_client, unique_name):
                 "user": [f"{hour}/{index}" for index in range(row_count)],
                 "time": np.full(row_count, START_TIME + 3600 * hour),
             }
-            options = ReadOptions(time_column="time", feature_count=1024)
-            shared_client.import_table(name, pa.table(columns), options, name=f"hour-{hour}")
+            options = ReadOptions(
+                time_column="time", time_resolution=resolution, feature_count=1024
+            )
+            shared_client.import_table(
+                name,
+                pa.table(columns).take(list(range(row_count))[::step]),
+                options,
+                name=f"hour-{hour}",
+            )
         shared_client.train_model(name, name)
         return name
 
@@ -63,6 +70,8 @@ def test_rollback_holds_until_there_are_newer_rows(
     assert "has no newer rows" in capsys.readouterr().err
     assert not is_released(train_model(2))
     assert not is_released(train_model(1, row_count=41))
+    assert not is_released(train_model(1, 2, step=-1))
+    assert not is_released(train_model(-1, 0, 1, 2))
     assert shared_client.get_version(unique_name) == rollback
     assert is_released(train_model(2, 3))
 
@@ -84,3 +93,26 @@ def test_released_rows_of_a_wrong_clock_block_only_rows_before_their_release(
     assert is_released(train_model(current_hour + 1000))
     assert not is_released(train_model(current_hour - 1))
     assert is_released(train_model(current_hour + 2))
+
+
+def test_local_times_ahead_of_utc_keep_their_order(train_model, is_released):
+    current_hour = int((np.datetime64("now") - START_TIME) // np.timedelta64(1, "h"))
+    assert is_released(train_model(current_hour + 7))
+    assert not is_released(train_model(current_hour + 4))
+
+
+def test_coarser_interval_that_contains_the_released_one_is_not_older(train_model, is_released):
+    assert is_released(train_model(5))
+    assert is_released(train_model(5, 6, resolution="24h"))
+
+
+def test_rollback_by_deletion_and_load_holds(
+    shared_client, unique_name, train_model, is_released, tmp_path
+):
+    good, bad = train_model(0), train_model(0, 1)
+    assert is_released(good) and is_released(bad)
+    shared_client.export_model(good, tmp_path / "good.npz")
+    shared_client.delete_model(unique_name)
+    shared_client.upload_model(unique_name, tmp_path / "good.npz")
+    assert not is_released(bad)
+    assert is_released(train_model(1, 2))

@@ -451,6 +451,7 @@ class ModelRecord(msgspec.Struct, frozen=True):
     has_deleted_job means that the model was deleted after its last job ended.
     is_protected and retained_count are set by `model protect` and `model retain`.
     last_release is the number of the last version that `promote --if-newer` has published.
+    last_release_time is the start of its newest interval, and outlasts the model's deletion.
     """
 
     next_version: int = 1
@@ -461,6 +462,7 @@ class ModelRecord(msgspec.Struct, frozen=True):
     is_protected: bool = False
     retained_count: int = 0
     last_release: int = 0
+    last_release_time: float | None = None
 
 
 class LastRestore(msgspec.Struct, frozen=True):

@@ -1,11 +1,15 @@
 """Decides whether `promote --if-newer` replaces a model's latest version. It performs no I/O."""
 
+import math
 from collections.abc import Hashable, Mapping, Sequence
 
-from dualgap.protocol.records import Dataset, ModelRecord, Version
+from dualgap.protocol.records import Dataset, ModelRecord, Partition, Version
 from dualgap.protocol.transitions import RETAINED_CERTIFIED_VERSIONS
 from dualgap.protocol.windows import get_window
 from dualgap.storage.digests import Digest
+
+# Logs may have local times. Rows that end later than this after their release have a wrong clock.
+MAX_ZONE_OFFSET_SECONDS = 14 * 3600
 
 
 def list_compared_versions(record: ModelRecord) -> list[Version]:
@@ -18,25 +22,31 @@ def list_compared_versions(record: ModelRecord) -> list[Version]:
     ]
 
 
-def is_newer(
-    source: Version, record: ModelRecord, rows: Mapping[Digest, Dataset], wall_time: float
-) -> bool:
-    """rows has, by manifest, the training rows of source and of list_compared_versions.
-
-    Times after a version's release come from a wrong clock, and must not block later releases.
-    """
+def is_newer(source: Version, record: ModelRecord, rows: Mapping[Digest, Dataset]) -> bool:
+    """rows has, by manifest, the training rows of source and of list_compared_versions."""
     compared = [item for item in list_compared_versions(record) if item.manifest in rows]
-    if not compared:
-        return True
-    if source.manifest not in rows:
-        return False
-    own_rows = rows[source.manifest]
-    if own_times := _list_last_time(own_rows, wall_time):
-        times = (_list_last_time(rows[item.manifest], item.committed_at) for item in compared)
-        if own_times < max(times):
+    own_rows = rows.get(source.manifest)
+    if own_rows is None:
+        return not compared
+    window = get_window(own_rows)
+    own_interval = window.find_newest_interval(own_rows.partitions)
+    if own_interval is not None:
+        times = [find_release_time(rows[item.manifest], item.committed_at) for item in compared]
+        if any(time is not None and own_interval + window.resolution <= time for time in times):
             return False
-    released_keys = _collect_keys([rows[item.manifest] for item in compared])
-    return not (_is_rolled_back(record) and _collect_keys([own_rows]) <= released_keys)
+        if record.versions and not compared and record.last_release_time is not None:
+            return own_interval > record.last_release_time  # A loaded version names no rows.
+    released = [rows[item.manifest].partitions for item in compared]
+    return not (released and _is_rolled_back(record)) or _has_new_rows(
+        own_rows.partitions, released
+    )
+
+
+def find_release_time(rows: Dataset, committed_at: float) -> float | None:
+    """Return the start of the newest interval. A wrong clock must not block later releases."""
+    interval = get_window(rows).find_newest_interval(rows.partitions)
+    is_wrong = interval is not None and interval > committed_at + MAX_ZONE_OFFSET_SECONDS
+    return committed_at if is_wrong else interval
 
 
 def _is_rolled_back(record: ModelRecord) -> bool:
@@ -44,16 +54,46 @@ def _is_rolled_back(record: ModelRecord) -> bool:
     return record.last_release != record.next_version - 1
 
 
-def _list_last_time(rows: Dataset, max_time: float) -> list[float]:
-    """Return the start of the last interval, or nothing for rows without times."""
-    interval = get_window(rows).find_newest_interval(rows.partitions)
-    return [] if interval is None else [min(interval, max_time)]
+def _has_new_rows(partitions: Sequence[Partition], released: Sequence[Sequence[Partition]]) -> bool:
+    """Rows are not new if they precede all released ones, or only have another order or files."""
+    known_keys = {_get_key(part) for group in released for part in group}
+    start = min(min(_collect_intervals(group), default=-math.inf) for group in released)
+    unknown = [
+        part
+        for part in partitions
+        if part.summary.row_count and _get_key(part) not in known_keys
+        if max(_collect_intervals([part]), default=math.inf) >= start
+    ]
+    own_keys, intervals = set(map(_get_key, partitions)), _collect_intervals(unknown)
+    for group in released:
+        replaced = [
+            part
+            for part in group
+            if _get_key(part) not in own_keys
+            if not (intervals and intervals.isdisjoint(_collect_intervals([part])))
+        ]
+        if _have_equal_totals(unknown, replaced):
+            return False
+    return bool(unknown)
 
 
-def _collect_keys(datasets: Sequence[Dataset]) -> set[Hashable]:
-    return {
-        part.row_identity.digest if part.row_identity else part.identity
-        for dataset in datasets
-        for part in dataset.partitions
-        if part.summary.row_count
-    }
+def _have_equal_totals(*groups: Sequence[Partition]) -> bool:
+    """Compare what a plan has that depends on no order. Sums of floats do, in their last bits."""
+    first, second = (
+        (
+            sum(part.row_identity.feature_digest for part in group if part.row_identity) % 2**64,
+            _collect_intervals(group),
+            math.fsum(part.summary.label_sum for part in group),
+            math.fsum(part.summary.weight_sum for part in group),
+        )
+        for group in groups
+    )
+    return first[:2] == second[:2] and all(map(math.isclose, first[2:], second[2:]))
+
+
+def _collect_intervals(partitions: Sequence[Partition]) -> set[int]:
+    return {start for part in partitions for start, _ in part.interval_row_counts}
+
+
+def _get_key(partition: Partition) -> Hashable:
+    return partition.row_identity.digest if partition.row_identity else partition.identity

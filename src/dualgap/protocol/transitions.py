@@ -359,12 +359,18 @@ def promote_version(
     return add_version(root, model, source, committed_at, f"{source_model}:{selector}")
 
 
-def release_version(root: Root, model: str, source: Version, committed_at: float) -> Root:
+def release_version(
+    root: Root, model: str, source: Version, committed_at: float, rows_time: float | None
+) -> Root:
     """Promote source as model's last_release."""
     selector = str(source.version)
     root = promote_version(root, model, source.model, selector, committed_at)
     record = root.models[model]
-    return _set_model(root, model, replace(record, last_release=record.next_version - 1))
+    return _set_model(
+        root,
+        model,
+        replace(record, last_release=record.next_version - 1, last_release_time=rows_time),
+    )
 
 
 def add_version(
@@ -442,7 +448,10 @@ def delete_model(root: Root, model: str, is_temporary: bool = False) -> Root:
     if pinned := [version.version for version in record.versions if version.pinned]:
         raise ConflictError(f"model {model!r} has the pinned versions {pinned}; unpin them first")
     if not is_temporary:
-        return _set_model(root, model, ModelRecord(record.next_version, has_deleted_job=True))
+        deleted = ModelRecord(
+            record.next_version, has_deleted_job=True, last_release_time=record.last_release_time
+        )
+        return _set_model(root, model, deleted)
     models = {name: other for name, other in root.models.items() if name != model}
     return record_deletion(replace(root, models=models), ("model", model))
 

@@ -7,7 +7,7 @@ from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.protocol import transitions
 from dualgap.protocol.api import PromoteVersion
 from dualgap.protocol.records import Dataset
-from dualgap.protocol.release_order import is_newer, list_compared_versions
+from dualgap.protocol.release_order import find_release_time, is_newer, list_compared_versions
 from dualgap.runtime.concurrency import gather_results, run_blocking
 from dualgap.storage.digests import Digest
 
@@ -32,6 +32,10 @@ async def plan_release(term: Term, request: PromoteVersion) -> Transition:
 
     digests = dict.fromkeys(item.manifest for item in (source, *list_compared_versions(record)))
     await gather_results(map(read_rows, filter(None, digests)))
-    if not await run_blocking(is_newer, source, record, rows, wall_time):
+    if not await run_blocking(is_newer, source, record, rows):
         return lambda root: root
-    return lambda root: transitions.release_version(root, request.model, source, wall_time)
+    own_rows = rows.get(source.manifest)
+    rows_time = await run_blocking(find_release_time, own_rows, wall_time) if own_rows else None
+    return lambda root: transitions.release_version(
+        root, request.model, source, wall_time, rows_time
+    )
