@@ -1,13 +1,12 @@
-# An attribute could not become a numeric feature
+# An attribute cannot become a numeric feature (open)
 
 **Found by** a model tester.
 
 **Symptom.** Adding the attribute `floor` to `--feature-columns` was refused, because its stored type was `string`.
 
-**Cause.** Attributes and features share `column_types`, in which no type could change, although no stored entry depends on that of an attribute.
+**Cause.** Attributes and features share `column_types`, in which no type could change.
 
-**Fix.** When a column becomes a feature, the type of that import replaces the type of the attribute.
+**Failed attempt.** The import that made the column a feature replaced its type. A model tester showed that conditions and groups depend on that type:
+after one file with only `17.1` and `16.4`, `--where version=17.10` also selected the stored rows with `17.1`, and files with `17.1.2` were refused. That is worse than the refusal, so the attempt was undone.
 
-**Test.** `test_attribute_becomes_a_numeric_feature`.
-
-**Cost.** `--where` and `--group-by` then compare all its values by the new type.
+**Tests.** `test_new_feature_keeps_the_type_of_its_attribute`, and the expected failure `test_attribute_becomes_a_numeric_feature`.

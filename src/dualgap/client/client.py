@@ -612,5 +612,5 @@ class Client:
             version = self.get_version(model)
             self._connection.blobs.server_set = self._send_read(GetServerSet())
             index = self._run_coroutine(read_weight_index(self._connection.blobs, version))
-            return index.specification
+            return index.specification.restore_features()
         return None

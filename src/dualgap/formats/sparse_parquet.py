@@ -265,7 +265,9 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         columns = {**columns, **constants}
         rows = add_extra_columns(rows, columns, self.specification, weights)
         return dataclasses.replace(
-            batch, rows=rows, groups=encode_groups(columns, self._group_column, weights)
+            batch,
+            rows=rows,
+            groups=encode_groups(columns, self._group_column, weights, self.specification),
         )
 
 

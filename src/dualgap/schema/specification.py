@@ -58,8 +58,7 @@ class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
     local_date_columns are those of categorical_columns that had dates in a local format.
     extra_label_columns has a model's label if that was an extra one, whose cells may be empty.
     first_label_columns then has the label by which negatives were sampled, except in release 0.4.0.
-    string_columns have the type string once they have a value. untrained_crosses are those that a
-    model omits because none of its rows had them, and that a warm start on files still reads.
+    string_columns have the type string once they have a value.
     """
 
     ignored_columns: tuple[str, ...] = ()
@@ -68,7 +67,14 @@ class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
     extra_label_columns: tuple[str, ...] = ()
     first_label_columns: tuple[str, ...] = ()
     string_columns: tuple[str, ...] = ()
-    untrained_crosses: tuple[tuple[str, ...], ...] = ()
+
+
+class UntrainedFeatures(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a model omits from the fields of these names, because no training row had an entry."""
+
+    column_types: ColumnTypes = ()
+    map_paths: MapPaths = ()
+    crosses: tuple[tuple[str, ...], ...] = ()
 
 
 class TargetColumns(msgspec.Struct, frozen=True):
@@ -117,6 +123,8 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     event_time is that of all rows of a dataset. It decides no margin, so scoring ignores it.
     The same holds for extra_columns, which a later import may add to. A model has none, but
     keeps in attribute_types the types of those that are no features, for evaluations of files.
+
+    Only a model has untrained_features, which decides no margin either.
     """
 
     index_base: int = 0
@@ -133,6 +141,7 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     extra_columns: ExtraColumns | msgspec.UnsetType = msgspec.UNSET
     map_paths: MapPaths | msgspec.UnsetType = msgspec.UNSET
     attribute_types: ColumnTypes | msgspec.UnsetType = msgspec.UNSET
+    untrained_features: UntrainedFeatures | msgspec.UnsetType = msgspec.UNSET
 
     def get_label_column(self) -> str:
         """A format without named columns counts as having the default one."""
@@ -183,10 +192,28 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
         return replace(
             self,
             hashing=replace(hashing, crosses=crosses),
-            stated_roles=merge_roles(self.stated_roles, StatedRoles(untrained_crosses=untrained)),
             column_types=sort_column_types(types),
             map_paths=tuple(item for item in self.map_paths or () if item[0] in types)
             or msgspec.UNSET,
+            untrained_features=UntrainedFeatures(
+                tuple(item for item in self.column_types or () if item[0] not in types),
+                tuple(item for item in self.map_paths or () if item[0] not in types),
+                untrained,
+            ),
+        )
+
+    def restore_features(self) -> "FeatureSpecification":
+        """Undo select_features: return the specification that the training rows were read with."""
+        if not (self.hashing and (untrained := self.untrained_features)):
+            return self
+        crosses = tuple(sorted({*self.hashing.crosses, *untrained.crosses}))
+        return msgspec.structs.replace(
+            self,
+            hashing=msgspec.structs.replace(self.hashing, crosses=crosses),
+            column_types=sort_column_types(dict(untrained.column_types) | self.get_column_types()),
+            map_paths=tuple(sorted({*untrained.map_paths, *(self.map_paths or ())}))
+            or msgspec.UNSET,
+            untrained_features=msgspec.UNSET,
         )
 
     def list_feature_columns(self) -> set[str]:
@@ -207,7 +234,7 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
 
     def get_attribute_types(self) -> dict[str, str]:
         """Return the types by which --where and --group-by compare values."""
-        return dict(self.attribute_types or ()) | self.get_column_types()
+        return dict(self.attribute_types or ()) | self.restore_features().get_column_types()
 
     def list_typed_features(self) -> set[tuple[str, ...]]:
         """Return the columns and crosses that can add an entry to a row."""
@@ -301,7 +328,6 @@ def merge_specifications(
     """
     (owner, merged), *others = specifications
     for name, other in others:
-        merged, other = _omit_attribute_types(merged, other), _omit_attribute_types(other, merged)
         merged = _adopt_numeric_columns(_adopt_columns(merged, other), other)
         require_same_specification(other, merged, name, owner)
         require_same_nesting(other.get_column_types(), merged.get_column_types(), name, owner)
@@ -393,18 +419,6 @@ def require_separate_labels(specification: FeatureSpecification) -> None:
                 f"column {name!r} cannot be both an extra label and {roles[name]}; to change the "
                 "role of a stored column, import into a new dataset"
             )
-
-
-def _omit_attribute_types(
-    specification: FeatureSpecification, other: FeatureSpecification
-) -> FeatureSpecification:
-    """No stored entry depends on an attribute's type, so the type of a new feature replaces it."""
-    if not specification.extra_columns or specification.hashing == other.hashing:
-        return specification
-    added = other.list_feature_columns() - specification.list_feature_columns()
-    added.intersection_update(other.get_column_types())
-    types = {name: item for name, item in specification.column_types or () if name not in added}
-    return msgspec.structs.replace(specification, column_types=sort_column_types(types))
 
 
 def _adopt_columns(
@@ -524,10 +538,6 @@ def require_same_specification(
             f"the vector column is {actual.vector_column!r}, expected {expected.vector_column!r}"
         )
     else:
-        actual, expected = (
-            _omit_attribute_types(actual, expected),
-            _omit_attribute_types(expected, actual),
-        )
         actual, expected = _adopt_columns(actual, expected), _adopt_columns(expected, actual)
         actual = _adopt_numeric_columns(actual, expected)
         expected = _adopt_numeric_columns(expected, actual)

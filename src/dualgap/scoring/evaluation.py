@@ -142,7 +142,7 @@ def _create_conditions(
         raise InvalidInputError(
             f"--where needs the name of a column, not its position {positions[0]}"
         )
-    types = specification.get_column_types()
+    types = specification.get_attribute_types()
     return tuple(
         Condition(names.index(name), list_value_keys(texts, types.get(name)), types.get(name), name)
         for name, texts in conditions.items()

@@ -107,6 +107,32 @@ def test_strings_are_compared_exactly(logs):
     logs.check_values(groups, {'"Korea, ""South""", " x"': 8, "17, 1": 12})
 
 
+@pytest.mark.parametrize(
+    ("values", "expected_row_count"), [(["", "17", "17.0", "x"], 4), (["0", "0.5", "0.50"], 8)]
+)
+def test_feature_that_a_model_omits_keeps_its_type(logs, values, expected_row_count):
+    logs.add_file(values, ReadOptions(attribute_columns=("key",)), "csv")
+    model = logs.train_model(where={"key": values[0]})[0]
+    assert "key" not in model.metadata.specification.get_column_types()
+    result = evaluate_files(logs.paths, model, where={"key": values[1]}, group_column="key")
+    assert result["row_count"] == expected_row_count
+    groups = evaluate_files(logs.paths, model, group_column="key")["groups"]
+    assert max(item["row_count"] for item in groups) == expected_row_count
+
+
+@pytest.mark.parametrize(
+    ("stored", "evaluated"), [(["0.5", "0.25"], [0.5, 0.25]), (["8", "9"], ["08", "8", "9", "9"])]
+)
+def test_type_of_an_ignored_attribute_refuses_no_file(logs, stored, evaluated):
+    logs.add_file(stored, suffix="csv")
+    model, path = logs.train_model()[0], logs.directory / "evaluated.parquet"
+    count = len(evaluated)
+    pq.write_table(pa.table({"label": [1] * count, "site": ["a"] * count, "key": evaluated}), path)
+    groups = evaluate_files([path], model, group_column="key")["groups"]
+    assert [item["row_count"] for item in groups] == [count // 2] * 2
+    assert evaluate_files([path], model, where={"key": stored[0]})["row_count"] == count // 2
+
+
 def test_uuid_may_be_text_or_bytes(logs):
     logs.add_file([FIRST_UUID.bytes, SECOND_UUID.bytes])
     logs.add_file([str(FIRST_UUID)])

@@ -258,7 +258,7 @@ def _select_features(
             )
         names &= candidates
         names |= stored_names - schema.list_replaced_structs(request.known_specification)
-        crosses.update(hashing.crosses, request.stored_roles.untrained_crosses)
+        crosses.update(hashing.crosses)
     absent_numeric = schema.absent_names.intersection(stored.numeric_columns if stored else ())
     numeric = names.intersection([*hashing.numeric_columns, *absent_numeric])
     return msgspec.structs.replace(

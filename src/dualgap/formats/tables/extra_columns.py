@@ -106,7 +106,6 @@ def add_extra_columns(
     if not (names := specification.extra_columns):
         return rows
     kept = slice(None) if weights is None else weights > 0
-    types = specification.get_column_types()
 
     def convert_labels(name: str) -> NDArray[np.float64]:
         if name not in columns:
@@ -124,7 +123,7 @@ def add_extra_columns(
     def convert_attribute(name: str) -> Attribute:
         if name not in columns:
             return Attribute((b"",), np.zeros(rows.row_count, np.int32))
-        values, indices = _encode_attribute(columns[name], name, types.get(name))
+        values, indices = _encode_attribute(columns[name], name, specification)
         return Attribute(values, indices[kept])
 
     return dataclasses.replace(
@@ -134,7 +133,7 @@ def add_extra_columns(
     )
 
 
-def _encode_attribute(cells: Any, name: str, column_type: str | None) -> Attribute:
+def _encode_attribute(cells: Any, name: str, specification: FeatureSpecification) -> Attribute:
     """A value is the name of its group. Only the distinct cells are converted."""
     if cells.null_count == len(cells):
         return Attribute((b"",), np.zeros(len(cells), np.int32))
@@ -152,7 +151,7 @@ def _encode_attribute(cells: Any, name: str, column_type: str | None) -> Attribu
             "distinct values"
         )
     try:
-        groups = encode_groups({name: distinct}, name, None, column_type)
+        groups = encode_groups({name: distinct}, name, None, specification)
         texts = groups.dictionary_decode().cast(pa.binary()).fill_null(b"").to_pylist()
         for index, text in enumerate(texts):
             if len(text) > MAX_ATTRIBUTE_BYTE_COUNT:
@@ -188,7 +187,7 @@ def encode_groups(
     columns: Mapping[str, Any],
     name: str | None,
     weights: NDArray[np.float64] | None,
-    column_type: str | None = None,
+    specification: FeatureSpecification,
 ) -> Any:
     """Return Batch.groups, which like Batch.rows omits the rows of weight 0.
 
@@ -198,6 +197,18 @@ def encode_groups(
     if name is None:
         return None
     cells = _decode_scalars(columns[name], name, "--group-by")
+    try:
+        return _encode_groups(cells, name, weights, specification.get_attribute_types().get(name))
+    except InvalidInputError:
+        if name in specification.get_column_types():
+            raise
+        # No weight depends on a type in attribute_types, so it refuses no cell.
+        return _encode_groups(cells, name, weights, None)
+
+
+def _encode_groups(
+    cells: Any, name: str, weights: NDArray[np.float64] | None, column_type: str | None
+) -> Any:
     if column_type != "integer" and cells.type in (pa.string(), pa.large_string()):
         column_type = "string"
     if column_type in ("string", "integer"):

@@ -87,11 +87,13 @@ class TableSource(Source):
         names = {*hashing.numeric_columns, *hashing.categorical_columns}
         names.update(list_crossed_columns(hashing))
         attributes = {*(self.specification.extra_columns or NO_EXTRA_COLUMNS).attributes}
-        if model := request.model_specification:
-            attributes = attributes.union(filter(None, [self._group_column])) - names
-            known |= self._infer_directory_types(attributes)
-            known |= {name: item for name, item in model.attribute_types or () if name not in names}
-        names |= attributes
+        attribute_types = {}
+        if model := request.model_specification:  # A type in column_types would add features.
+            attributes.update(filter(None, [self._group_column]))
+            compared = self._infer_directory_types(attributes) | model.get_attribute_types()
+            attribute_types = {name: compared[name] for name in attributes.intersection(compared)}
+        else:
+            names |= attributes
         types = {name: known[name] for name in names if name in known}
         if not request.model_specification and request.options.inferred_types is None:
             unknown = sorted(names.intersection(self._schema.names) - types.keys())
@@ -106,6 +108,7 @@ class TableSource(Source):
             self.specification,
             column_types=sort_column_types(types),
             map_paths=tuple(sorted(map_paths.items())) or msgspec.UNSET,
+            attribute_types=sort_column_types(attribute_types),
         )
         self._refuse_changed_structs()
         if request.has_optional_columns and not request.model_specification:
@@ -186,7 +189,7 @@ class TableSource(Source):
 
     def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
         row_count = len(next(iter(columns.values())))
-        types = self.specification.get_column_types()
+        types = self.specification.get_attribute_types()
         columns = dict(columns)
         for name, text in self.row_parameters.items():
             cell = strip_leading_zeros(text) if types.get(name) == "integer" else text
@@ -206,8 +209,7 @@ class TableSource(Source):
             )
             rows = dataclasses.replace(rows, times=times)
         rows = add_extra_columns(rows, columns, self.specification, weights, has_decimal_comma)
-        group_type = types.get(self._group_column or "")
-        groups = encode_groups(columns, self._group_column, weights, group_type)
+        groups = encode_groups(columns, self._group_column, weights, self.specification)
         cells = (columns, has_decimal_comma) if self.keeps_cells else None
         presence = None
         is_typed = self.hashing.version >= FIRST_TYPED_VERSION
