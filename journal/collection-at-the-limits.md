@@ -15,7 +15,8 @@ continues with the last committed one.
 new blobs. A hold only keeps those checks from failing. One failure is new. If another operation writes the same blob with a higher write sequence that then expires, the commit copies the blob again, or repeats its round.
 
 A lease alone was not enough, because write sequences are not unique: all operations that begin between two commits share one. A waiting round would have retained the rows of an import that began just after it.
-So a round takes its write sequence only once its workers are there. If it waits again, between a pass and an evaluation, the lease expires after 60 s, and the round is then repeated.
+So a round, or the scan of a selection, takes its write sequence only once its workers are there. A scan that fails gives it up; one that a job with a higher priority suspends keeps it.
+If a round waits again, between a pass and an evaluation, the lease expires after 60 s, and the round is then repeated.
 
 **3. A server with less than its reserve deletes superseded roots itself.** Its witness record names root n.
 
@@ -33,14 +34,26 @@ This needs no leader, message, commit or free space, and it recognizes the roots
 |---|---|
 | Superseded roots | Rule 3 |
 | Other records, which leave 8 MiB | They now also leave twice the largest record of a commit |
-| Another program | A server allocates 16 MiB in an unnamed file, counts it as free, and shrinks it for a write that fails. It allocates it again once 64 MiB are free |
+| Another program | A server allocates 16 MiB in `blobs/reserved-space`, counts it as free, and shrinks it for a write that fails. It allocates it again once 64 MiB are free |
 
-The file has no name so that it appears in no backup or listing, and a restart returns its space. While it is open, the file system cannot be remounted read-only.
+The first design used an unnamed file, which appears in no copy of the directory. It assumed that a restart returns its space, but ext4 gave it to the blocks reserved for root, and any program that still writes takes it.
 
 ## Old versions
 
-With 4e9 rows, four models filled 40 servers with duals, and the only way to free any was to delete a whole model. Now a job whose writes are refused in every round for 45 s, which is the longest delay of a collection, sets `is_weights_only` on all versions that are not pinned,
+With 4e9 rows, four models filled 40 servers with duals, and the only way to free any was to delete a whole model. Now a job whose writes are refused in every round for 135 s sets `is_weights_only` on all versions that are not pinned,
 the latest or the newest certified. They keep their weights, and lose their audit. That is an ordinary commit, so rule 1 covers it. An import does not trigger it: an oversized one would cost the audits and still fail.
+
+A release cannot be undone. The first rule, 45 s between a job's first and last refusal, [released too early](bugs/bug-short-refusals-release-old-versions.md). Now all of these must hold:
+
+| Condition | Why |
+|---|---|
+| 135 s of refusals | A killed import's lease (60 s), the grace period (15 s), a scan (30 s) and a purge (30 s) |
+| No round without a refusal, and no wait of over 15 s. A round counts for at most 15 s | Nothing is known about the disks between two refusals. At least ten are needed, so a job with rounds of 100 s waits 1,000 s |
+| After each refusal, too few servers have space even if all silent ones do (`GetSpaceShortage`) | A write's error is `DiskFullError` if any server is full. The collector relies on that to continue while another is down, so the error stays |
+| Without the blobs of those versions, a majority of replicas would accept their last refused write | Another program may have taken far more than the versions have |
+
+The last condition is necessary, not sufficient: the rest of the round may still not fit. A quota that `statvfs` does not show releases nothing.
+Letting each server time its own shortage was rejected: the collection of a refused round's blobs would restart that time, so a job with long rounds would wait for ever.
 
 On 5e5 generated rows with 20 nonzeros, a link of a chain of duals took 0.4 to 0.8 bytes per row, and a full chain of 12 links 7.6. With three replicas, a model's newest version alone can therefore take 23 bytes per row.
 
@@ -50,7 +63,7 @@ On 5e5 generated rows with 20 nonzeros, a link of a chain of duals took 0.4 to 0
 |---|---|---|
 | 0.4.0 fills its reserve with roots. Time from the start of this release to a committed deletion | 4.0 s | 5.7 s |
 | Another program leaves 0 bytes. Time of `dataset delete` | 1.5 s | 4.4 s |
-| Five certified versions fill the servers. Time of the next job, whose audit passes | 57 s | 57 s |
+| Five certified versions fill the servers. Time of the next job, whose audit passes, with the first timeout of 45 s | 57 s | 57 s |
 
 Each is one run on a loaded machine. The simulator passed 1,480 seeds with `full_disks`, of which 400 had one replica, and 600 others.
 

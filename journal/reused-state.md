@@ -10,6 +10,8 @@ and every later one, because the certified version stayed the same.
 | Rows that it would subtract | The weights and duals. Its first round reads all rows |
 | The manifest, the plan, a block list, duals or sums | The weights |
 | The weights | Nothing: it starts cold |
+| The weights of the candidate that it validates | Its earlier candidates |
+| The weights of its best candidate | Nothing: it retains no other candidate, so it trains all again |
 | Its own rows, plan or manifest | It fails |
 
 There are two checks, and each is needed.
@@ -22,7 +24,7 @@ A blob counts as lost only if every known server reports that it lacks it. The f
 Only the rows to subtract use that weaker test, since a wrong answer there costs one scan.
 
 A warm start from lost weights was refused with exit status 2. It now starts cold, like one of a model without a certified version, and the leader logs `starting_weights_lost`.
-`test_lost_weights_give_status_2_and_a_remedy` asserted the refusal, and now asserts the success.
+`test_lost_weights_give_status_2_and_a_remedy` asserted the refusal, and now asserts that a warm and a cold job succeed and pass their audits.
 
 ## Shard states in memory
 

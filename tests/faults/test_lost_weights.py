@@ -10,8 +10,9 @@ from tests.faults.lost_blobs import list_copies, open_cluster, stop_nodes
 from tests.helpers import wait_until
 
 
+@pytest.mark.parametrize("is_warm", [False, True])
 @pytest.mark.parametrize("is_index_lost", [False, True])
-def test_lost_weights_give_status_2_and_a_remedy(tmp_path, capsys, is_index_lost):
+def test_lost_weights_give_status_2_and_a_remedy(tmp_path, capsys, is_index_lost, is_warm):
     with open_cluster(tmp_path, 1) as (cluster, client, (server,)):
         client.import_files("rows", write_partitions(tmp_path / "input", 2))
         client.train_model("model", "rows", gap=1e-2)
@@ -29,4 +30,5 @@ def test_lost_weights_give_status_2_and_a_remedy(tmp_path, capsys, is_index_lost
         wait_until(lambda: client.get_status().missing_blob_count, "a scrub and a scan")
         assert main(export) == 2
         assert "train the model again" in capsys.readouterr().err
-        assert main([*train, "--warm-start"]) == main(export) == 0
+        assert main([*train, "--warm-start"] if is_warm else train) == main(export) == 0
+        assert client.audit_version("model", "certified").is_match

@@ -3,6 +3,7 @@
 from msgspec.structs import astuple, replace
 
 from dualgap.consensus.root_record import RootRecord
+from dualgap.coordinator.jobs import old_versions
 from dualgap.protocol import api
 from dualgap.storage.records import decode_record
 from tests.simulation.replicas import ReplicaIndex
@@ -12,6 +13,8 @@ from tests.simulation.violations import Violation, require_property
 
 LIMIT_REASONS = ("reached max_rounds", "reached timeout")
 STALL_REASON = "the gap has made no progress"
+# The longest time between the refusals of one shortage, and from the last one to its release.
+MAX_REFUSAL_INTERVAL = 30.0
 
 
 class History:
@@ -21,7 +24,7 @@ class History:
     candidates until a client or a later swap depends on it, and may be lost only before that.
     open_requests holds the clients' changes that have not been acknowledged.
     Only the jobs in stalling_job_ids may stall, which none of a seed's workload does.
-    Only with has_full_servers may an old version lose its rows without `model retain`.
+    Only after recorded refusals may an old version lose its rows without `model retain`.
     """
 
     def __init__(self, cluster):
@@ -31,7 +34,6 @@ class History:
         self.candidates = {}
         self.open_requests = []
         self.stalling_job_ids = set()
-        self.has_full_servers = cluster.scenario.has_fault("full_disk")
         self._scheduler = cluster.scheduler
         self._has_rollbacks = cluster.scenario.has_fault("rollback")
         self._versions = {}
@@ -141,13 +143,25 @@ class History:
             versions = state.list_versions(model)
             if state.is_protected(model) != previous.is_protected(model):
                 self._require_request(api.ConfigureModel, model)
-            # _check_released_rows covers this flag.
-            old, new = (
-                [replace(item, is_weights_only=False) for item in items]
-                for items in (previous.list_versions(model), versions)
-            )
+            old, new = previous.list_versions(model), versions
+            if old != new and self._has_space_shortage(previous):  # See _check_released_rows.
+                old, new = (
+                    [replace(item, is_weights_only=False) for item in items] for items in (old, new)
+                )
             if old != new and model not in trained_models:
                 self._require_request(api.PromoteVersion if versions else api.DeleteModel, model)
+
+    def _has_space_shortage(self, state):
+        """Tell whether a job is active, and writes were refused for FULL_DISK_TIMEOUT until now."""
+        times, start_time = self._cluster.bus.refusal_times, self._scheduler.time
+        if not any(job.is_active for job in state.root.jobs):
+            return False
+        for time in reversed(times):
+            if start_time - time > MAX_REFUSAL_INTERVAL:
+                break
+            if self._scheduler.time - (start_time := time) >= old_versions.FULL_DISK_TIMEOUT:
+                return True
+        return False
 
     def _require_request(self, request_type, target):
         """target is the value of the request's first field."""
@@ -215,8 +229,9 @@ class History:
             is_valid = version.is_weights_only
         else:
             is_needed = version.pinned or version == state.find_version(model, "certified")
+            is_latest = version == state.find_version(model, "latest")
             is_releasable = (version.certified and state.root.models[model].retained_count) or (
-                self.has_full_servers and version != state.find_version(model, "latest")
+                not is_latest and self._has_space_shortage(previous)
             )
             is_valid = not version.is_weights_only or (is_releasable and not is_needed)
         require_property(is_valid, "history", f"is_weights_only is wrong in {version}")

@@ -4,7 +4,7 @@ import math
 
 import xxhash
 
-from dualgap.errors import CallTimeoutError, UnavailableError
+from dualgap.errors import CallTimeoutError, DiskFullError, UnavailableError
 from dualgap.transport.calls import Access
 from dualgap.transport.frames import ERROR
 from dualgap.transport.messages import decode_response, encode_error, encode_request, serve_request
@@ -19,6 +19,7 @@ class MessageBus:
 
     A rule maps (source, target, name) to an additional delay, or to LOST. name is the class name
     of a request, followed by "Reply" for its response. Observers receive the same three values.
+    refusal_times has the times at which a full server's refusal of a blob reached its writer.
     """
 
     def __init__(self, scheduler, latency_seconds):
@@ -27,6 +28,7 @@ class MessageBus:
         self.rules = []
         self.send_observers = []
         self.reply_observers = []
+        self.refusal_times = []
         self.duplicate_probability = 0.0
         self.trace_hash = xxhash.xxh3_64()
         self._latency_seconds = latency_seconds
@@ -101,7 +103,13 @@ class MemoryNetwork:
         self.sent_byte_count += len(body)
         response = self.loop.create_future()
         self._bus.send_request(self, address, name, body, response)
-        reply = decode_response(request, *await self.wait_for_response(response, address, timeout))
+        result = await self.wait_for_response(response, address, timeout)
+        try:
+            reply = decode_response(request, *result)
+        except DiskFullError:
+            if name == "PutBlob":
+                self._bus.refusal_times.append(self._bus.scheduler.time)
+            raise
         for observer in self._bus.reply_observers:
             observer(address, request, reply)
         return reply

@@ -307,7 +307,9 @@ def add_full_disks(scenario):
     )
     constants = EAGER_COLLECTION | {
         "storage.blob_service.ROOT_COLLECTION_INTERVAL": generator.choice([0.02, 0.2]),
-        "coordinator.jobs.job_runner.FULL_DISK_TIMEOUT": 0.0,
+        "coordinator.jobs.old_versions.FULL_DISK_TIMEOUT": 0.0,
+        # What a `full_disk` fault leaves free, so that a release could end the shortage.
+        "storage.blob_service.RECORD_RESERVE_SIZE": 32 << 20,
     }
     return replace(
         add_concurrent_changes(scenario),

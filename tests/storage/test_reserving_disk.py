@@ -21,8 +21,13 @@ def fill_disk():
             file.write(content)
     assert shutil.disk_usage(directory).free == 0
 
+disk.write_file("probe", 0, [b"probe"])
 for repetition in range(2):
     for index in range(ALLOCATED_SIZE // len(content) - 2):
+        if repetition:  # The other program takes all space that the end of a process frees.
+            del disk
+            fill_disk()
+            disk = ReservingDisk(directory / "blobs")
         fill_disk()
         assert disk.get_free_byte_count() > len(content)
         disk.write_file(str(index), 0, [content])
@@ -41,7 +46,7 @@ for repetition in range(2):
 """
 
 
-def test_writes_succeed_at_zero_free_bytes_and_the_space_is_allocated_again(tmp_path):
+def test_writes_succeed_at_zero_free_bytes_and_the_space_survives_restarts(tmp_path):
     if not can_mount_small_disk(tmp_path):
         pytest.skip("mounting a file system needs a mount namespace")
     prefix = create_small_disk_prefix(tmp_path, 80 << 20)

@@ -95,6 +95,12 @@ class CheckDisk(Request[None], frozen=True):
     """Raises UnavailableError if the server's writes fail although its disk is not full."""
 
 
+class GetSpaceShortage(Request[int], frozen=True):
+    """Return the bytes that a server would lack for its last refused write, without released."""
+
+    released: list[Digest]
+
+
 class VerifyBlob(Request[None], frozen=True):
     """Remove a blob from the server's index if it is corrupt."""
 

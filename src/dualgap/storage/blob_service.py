@@ -22,6 +22,7 @@ from dualgap.storage.blob_messages import (
     CheckDisk,
     DeleteBlobs,
     FindBlobs,
+    GetSpaceShortage,
     ListBlobs,
     ProbeServer,
     PutBlob,
@@ -92,6 +93,7 @@ class BlobService:
         self._scan_id = NO_SCAN_ID
         self._reserved_byte_count = 0
         self._max_commit_size = 0
+        self._refused_write_size = 0
         self._refused_copy_size, self._refusal_time = 0, 0.0
         self._index_loaded = asyncio.Event()
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
@@ -103,6 +105,7 @@ class BlobService:
         self._add_handler(ReadExtents, self._read_weight_extents, Access.READER)
         self._add_handler(FindBlobs, self._find_blobs, Access.READER)
         self._add_handler(CheckDisk, self._check_disk, Access.NODE)
+        self._add_handler(GetSpaceShortage, self._get_space_shortage, Access.NODE)
         self._add_handler(VerifyBlob, self._verify_blob, Access.OPERATOR)
         self._add_handler(ListBlobs, self._list_blobs, Access.NODE)
         self._add_handler(DeleteBlobs, self._delete_blobs, Access.NODE)
@@ -192,6 +195,12 @@ class BlobService:
                 f"server {self._node_id} cannot write to its disk: {self._store.write_error}"
             )
 
+    async def _get_space_shortage(self, request: GetSpaceShortage) -> int:
+        entries = filter(None, map(self._store.entries.get, request.released))
+        free_byte_count = self._disk.get_free_byte_count() + sum(item.length for item in entries)
+        required_size = self._extend_reserve(RECORD_RESERVE_SIZE) + self._refused_write_size
+        return max(0, required_size - free_byte_count)
+
     def _add_handler(
         self,
         request_type: type[AnyRequest],
@@ -215,6 +224,7 @@ class BlobService:
         reserve_size = self._extend_reserve(reserve_size)
         free_byte_count = max(0, self._disk.get_free_byte_count() - self._reserved_byte_count)
         if free_byte_count - byte_count < reserve_size:
+            self._refused_write_size = byte_count
             raise DiskFullError(
                 f"the disk is full: byte_count={byte_count} free_byte_count={free_byte_count} "
                 f"reserve_size={reserve_size}"

@@ -2,15 +2,14 @@
 
 import contextlib
 import os
-import tempfile
 import threading
 from collections.abc import Sequence
 from pathlib import Path
-from typing import IO
 
 from dualgap.storage.digests import Buffer
 from dualgap.storage.disk import FULL_DISK_ERRNOS, FileDisk
 
+RESERVE_FILE = "reserved-space"
 ALLOCATED_SIZE = 16 << 20
 # The space is allocated only from this much, so that a nearly full disk keeps what it has.
 MIN_FREE_SIZE = 4 * ALLOCATED_SIZE
@@ -19,14 +18,23 @@ METADATA_SIZE = 64 << 10
 
 
 class ReservingDisk(FileDisk):
-    """Allocates space in an unnamed file, counts it as free, and gives it to failed writes."""
+    """Allocates space in RESERVE_FILE, counts it as free, and gives it to failed writes.
+
+    The file outlasts the process, because a start on a full disk could not allocate it again. The
+    first write creates it, so a server that refuses its directory changes nothing.
+    """
 
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self._lock = threading.Lock()
-        self._file: IO[bytes] | None = None
+        self._reserve_path = self._directory / RESERVE_FILE
         self._allocated_size = 0
-        self._allocate_space()
+        with contextlib.suppress(OSError):
+            status = self._reserve_path.stat()
+            self._allocated_size = min(status.st_size, 512 * status.st_blocks)  # It may be sparse.
+
+    def list_files(self) -> dict[str, int]:
+        return {name: size for name, size in super().list_files().items() if name != RESERVE_FILE}
 
     def write_file(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         while True:
@@ -46,15 +54,16 @@ class ReservingDisk(FileDisk):
         with self._lock, contextlib.suppress(OSError):
             is_incomplete = self._allocated_size < ALLOCATED_SIZE
             if is_incomplete and super().get_free_byte_count() >= MIN_FREE_SIZE:
-                self._file = self._file or tempfile.TemporaryFile(dir=self._directory)  # noqa: SIM115
-                os.posix_fallocate(self._file.fileno(), 0, ALLOCATED_SIZE)
+                with open(os.open(self._reserve_path, os.O_RDWR | os.O_CREAT, 0o600), "wb") as file:
+                    os.posix_fallocate(file.fileno(), 0, ALLOCATED_SIZE)
                 self._allocated_size = ALLOCATED_SIZE
 
     def _release_space(self, size: int) -> bool:
         """Return whether any was left."""
         with self._lock:
-            if self._file is None or not self._allocated_size:
+            if not self._allocated_size:
                 return False
             self._allocated_size = max(0, self._allocated_size - size)
-            self._file.truncate(self._allocated_size)
+            with contextlib.suppress(FileNotFoundError):  # An operator has freed its space.
+                os.truncate(self._reserve_path, self._allocated_size)
             return True

@@ -4,14 +4,14 @@ import asyncio
 
 import pytest
 
-from dualgap.coordinator.jobs.old_versions import FULL_DISK_TIMEOUT
 from dualgap.errors import DiskFullError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
+from dualgap.rows.row_filter import RowFilter
 from dualgap.storage import blob_service
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
+from dualgap.training.selection import DatasetSelection
 from dualgap.worker.job import WorkerJob
-from tests.coordinator.jobs.support import run_job
 from tests.coordinator.support import (
     SEGMENT,
     commit_partition,
@@ -19,7 +19,6 @@ from tests.coordinator.support import (
     run_steps,
     stage_partition,
 )
-from tests.simulation.disk import DEFAULT_FREE_BYTE_COUNT
 from tests.simulation.replicas import get_index_entries
 from tests.simulation.runner import wait_until
 from tests.storage.fakes import MemoryDisk
@@ -154,6 +153,45 @@ def test_job_that_waits_for_a_worker_retains_no_other_blobs(monkeypatch, stoppin
     run_steps(simulation, import_and_delete)
 
 
+@pytest.mark.parametrize("stops_during_scan", [False, True])
+def test_selection_that_waits_for_a_worker_retains_no_other_blobs(monkeypatch, stops_during_scan):
+    simulation, client, servers = create_simulation(worker_count=1)
+    (worker,), errors = simulation.cluster.list_machines("worker"), []
+    monkeypatch.setattr("tests.simulation.runner.RECOVERY_TIMEOUT", 200.0)
+    # The simulator's rows have no attributes, and no scan gets to read them.
+    monkeypatch.setattr(JobOptions, "has_selection", True)
+    monkeypatch.setattr(DatasetSelection, "has_all_rows", False)
+    monkeypatch.setattr(DatasetSelection, "create_filter", lambda *_: RowFilter(1, ()))
+    simulation.cluster.bus.rules.append(lambda *message: 50.0 * (message[2] == "SelectPartitions"))
+
+    async def repeat_submission():
+        request = api.SubmitJob(JobOptions("job", "model", ("window",)))
+        while True:
+            with pytest.raises(UnavailableError) as error:
+                await client.send_change(request, is_repeated=False)
+            errors.append(str(error.value))
+            await asyncio.sleep(1)
+
+    async def import_and_delete():
+        if not stops_during_scan:
+            worker.begin_outage(loses_power=False)
+            await asyncio.sleep(30)
+        submission = asyncio.create_task(repeat_submission())
+        await asyncio.sleep(1)
+        lease = await client.send_request(api.OpenImport("lease"))
+        if stops_during_scan:
+            worker.begin_outage(loses_power=False)
+        await stage_partition(client, lease, servers)
+        await commit_partition(client, lease)
+        await client.send_request(api.CloseImport("lease"))
+        await client.send_change(api.DeleteDataset("new"))
+        await wait_until(lambda: not is_stored(servers, SEGMENT))
+        await wait_until(lambda: errors and "no live worker" in errors[-1])
+        assert submission.cancel()
+
+    run_steps(simulation, import_and_delete)
+
+
 def test_held_write_sequence_protects_only_its_own_blobs():
     simulation, client, servers = create_simulation()
 
@@ -174,44 +212,3 @@ def test_held_write_sequence_protects_only_its_own_blobs():
         await wait_until(lambda: not is_stored(servers, SEGMENT))
 
     run_steps(simulation, hold_and_delete)
-
-
-@pytest.mark.parametrize("is_temporary", [False, True])
-def test_job_on_full_servers_frees_the_duals_of_old_versions(monkeypatch, is_temporary):
-    simulation, client, servers = create_simulation()
-    history = simulation.history
-    history._check_requested_changes = history._check_model = lambda *_: None  # They know no pins.
-    monkeypatch.setattr("tests.simulation.runner.RECOVERY_TIMEOUT", 300.0)
-
-    def count_bytes(server):
-        return sum(entry.length for entry in get_index_entries(server).values())
-
-    async def fill_with_versions():
-        for index in range(4):
-            await run_job(simulation, f"job-{index}", gap=1e-3, l2=f"{index + 1}/n")
-        pinned = history.states[-1].list_versions("model")[0].version
-        await client.network.call(
-            client.addresses[0], api.PinVersion("model", str(pinned), True), 5
-        )
-        await asyncio.sleep(40)
-        versions = history.states[-1].list_versions("model")
-        for server in servers:
-            capacity = RECORD_RESERVE_SIZE + count_bytes(server)
-            server.disks[0].get_free_byte_count = lambda server=server, capacity=capacity: (
-                capacity - count_bytes(server)
-            )
-        options = JobOptions("last", "other", ("window",), gap=0.1)
-        await client.send_change(api.SubmitJob(options))
-        await asyncio.sleep(FULL_DISK_TIMEOUT / 2)
-        assert history.states[-1].find_job("last").is_active
-        for server in servers if is_temporary else ():
-            server.disks[0].get_free_byte_count = lambda: DEFAULT_FREE_BYTE_COUNT
-        await wait_until(lambda: history.states[-1].find_job("last").state == "certified")
-        retained = history.states[-1].list_versions("model")
-        assert [item.weights for item in retained] == [item.weights for item in versions]
-        complete = [item.version for item in retained if not item.is_weights_only]
-        expected = [item.version for item in versions]
-        assert len(expected) > 3
-        assert complete == (expected if is_temporary else [pinned, expected[-1]])
-
-    run_steps(simulation, fill_with_versions)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from dualgap.coordinator.jobs.cold_restart import discard_lost_state
 from dualgap.coordinator.jobs.job_admission import JobAdmission
 from dualgap.coordinator.jobs.job_runner import JobRunner, create_job_runner
+from dualgap.coordinator.jobs.lost_candidates import discard_lost_candidates
 from dualgap.coordinator.jobs.model_selection import validate_candidate
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError, MissingBlobError, NotCertifiedError, UnavailableError
@@ -156,7 +157,7 @@ class JobQueue:
             active.has_started = True
             if job.is_validating:
                 active.slot.is_starting = False
-                return await validate_candidate(self._term, job)
+                return await self._run_validation(job)
             await self._run_rounds(active, job)
         except DualgapError as error:
             if self._term.is_error_transient(error):
@@ -170,6 +171,14 @@ class JobQueue:
             # Otherwise the job would stop every leader in turn.
             logger.exception("job_crashed job=%s", job.options.job_id)
             await self._fail_job(job, f"internal error: {error!r}")
+
+    async def _run_validation(self, job: Job) -> None:
+        try:
+            await validate_candidate(self._term, job)
+        except DualgapError as error:
+            is_final = not self._term.is_error_transient(error)
+            if not (is_final and await discard_lost_candidates(self._term, job)):
+                raise
 
     async def _run_rounds(self, active: _ActiveJob, job: Job) -> None:
         try:

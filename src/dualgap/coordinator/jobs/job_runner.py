@@ -13,7 +13,7 @@ from dualgap.coordinator.jobs.attempt_runner import AttemptRunner
 from dualgap.coordinator.jobs.cold_restart import can_restart_cold, restart_job_cold
 from dualgap.coordinator.jobs.job_admission import JobAdmission, estimate_demand
 from dualgap.coordinator.jobs.job_planning import recompute_job_sums, restart_job
-from dualgap.coordinator.jobs.old_versions import FULL_DISK_TIMEOUT, release_old_versions
+from dualgap.coordinator.jobs.old_versions import SpaceShortage
 from dualgap.coordinator.jobs.shard_pool import ShardPool
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.coordinator.state.root_writer import WriteLease
@@ -130,11 +130,12 @@ class JobRunner:
 
     async def run_job(self) -> None:
         """Return when the job has ended, or has a new plan that needs another runner."""
-        retry_seconds = 0.0
+        retry_seconds, shortage = 0.0, SpaceShortage(self._term)
         try:
             while self.job.is_active:
                 await self._wait_for_turn()
                 timer = PhaseTimer(self._term.context.get_monotonic_time)
+                self.workers.start_round()
                 try:
                     with contextlib.closing(WriteLease(self._term.writer)) as lease:
                         await self._run_round(lease, timer)
@@ -151,10 +152,12 @@ class JobRunner:
                     self.workers.record_error(self._term.context.node_id, error)
                     self._timing.record_aborted_round(timer.get_elapsed_seconds())
                     retry_seconds = min(MAX_RETRY_SECONDS, retry_seconds + MIN_RETRY_SECONDS)
+                if self.workers.has_refused_write and self.job.is_active:
+                    await shortage.record_refusal(self.workers.get_active_seconds())
+                elif not retry_seconds:
+                    shortage.reset_duration()
+                if retry_seconds:
                     await asyncio.sleep(retry_seconds)
-                if self.workers.get_full_disk_seconds() > FULL_DISK_TIMEOUT:
-                    with contextlib.suppress(UnavailableError):
-                        await release_old_versions(self._term)
         finally:
             self.workers.close()
             history = self._term.worker_history

@@ -12,9 +12,14 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, find_manifest
-from dualgap.coordinator.jobs.selection_scans import ScanQueue
+from dualgap.coordinator.jobs.selection_scans import ScanQueue, require_scan_workers
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import InvalidInputError, MissingBlobError, RequestPendingError
+from dualgap.errors import (
+    InvalidInputError,
+    MissingBlobError,
+    RequestPendingError,
+    UnavailableError,
+)
 from dualgap.ingest.damaged_partitions import find_damaged_partitions
 from dualgap.operations.selection_tasks import (
     SelectedRows,
@@ -35,7 +40,8 @@ from dualgap.training.selection import DatasetSelection, compute_selection_key
 MAX_INCREMENTAL_FRACTION = 0.25
 # Selected rows wait this long for their client's next request.
 RETENTION_SECONDS = 20.0
-# All pending rows share a lease. Unlike a held write sequence, it delays no other blob's deletion.
+# All pending rows share a lease. It also retains the blobs of other operations with its write
+# sequence, so a selection that waits for a worker has none.
 LEASE_ID = "selections"
 SLICE_PARTITION_COUNT = 64
 
@@ -58,7 +64,7 @@ class _PendingRows:
     partitions is the result for inputs, and error has ended the scan for failed_inputs.
     """
 
-    write_sequence: int
+    write_sequence: int | None = None
     written: dict[Digest, Partition] = field(default_factory=dict)
     manifest: Digest = ""
     inherited: dict[object, Partition] = field(default_factory=dict)
@@ -113,10 +119,7 @@ class RowSelector:
             partitions = {item.name: item.dataset.partitions for item in selections}
             yield SelectedDatasets(_create_datasets(selections, partitions))
             return
-        if (pending := self._pending.get(options.model)) is None:
-            shared = next((item.write_sequence for item in self._pending.values()), None)
-            write_sequence = self._term.writer.renew_import_lease(LEASE_ID, shared, math.inf)
-            pending = self._pending[options.model] = _PendingRows(write_sequence)
+        pending = self._pending.setdefault(options.model, _PendingRows())
         if pending.lock.locked() and not may_scan:
             raise _create_pending_error(options)
         pending.user_count += 1
@@ -129,7 +132,7 @@ class RowSelector:
                 for column, values in _validate_rows(group, partitions, options.where).items():
                     unmatched[column] = tuple(sorted({*values, *unmatched.get(column, ())}))
             datasets = _create_datasets(selections, partitions)
-            yield SelectedDatasets(datasets, pending.write_sequence, unmatched)
+            yield SelectedDatasets(datasets, self._lease_write_sequence(pending), unmatched)
         finally:
             pending.user_count -= 1
             pending.expiry_time = get_loop_time() + RETENTION_SECONDS
@@ -144,8 +147,17 @@ class RowSelector:
         for model, pending in list(self._pending.items()):
             if not pending.user_count and get_loop_time() >= pending.expiry_time:
                 del self._pending[model]
-        if not self._pending:
+        if self._find_leased_sequence() is None:
             self._term.writer.release_import_lease(LEASE_ID)
+
+    def _find_leased_sequence(self) -> int | None:
+        return next(filter(None, (item.write_sequence for item in self._pending.values())), None)
+
+    def _lease_write_sequence(self, pending: _PendingRows) -> int:
+        if pending.write_sequence is None:
+            shared, writer = self._find_leased_sequence(), self._term.writer
+            pending.write_sequence = writer.renew_import_lease(LEASE_ID, shared, math.inf)
+        return pending.write_sequence
 
     async def _update_partitions(
         self,
@@ -214,7 +226,11 @@ class RowSelector:
             is_incremental = len(missing) <= MAX_INCREMENTAL_FRACTION * len(sources)
             priority = None if is_incremental else options.priority
             queue = self._scans.setdefault((*keys, priority), ScanQueue(self._term, priority))
-            results = await self._write_rows(queue, missing, pending.write_sequence)
+            try:
+                results = await self._write_rows(queue, missing, pending)
+            except UnavailableError:  # The client may repeat its request for an unlimited time.
+                pending.write_sequence, pending.written, pending.inputs = None, {}, None
+                raise
             for key, source in missing.items():
                 known[key] = pending.written[key] = _replace_rows(*source, key, results[key])
 
@@ -236,13 +252,15 @@ class RowSelector:
         self,
         queue: ScanQueue,
         sources: Mapping[Digest, tuple[Partition, RowFilter | None]],
-        write_sequence: int,
+        pending: _PendingRows,
     ) -> dict[Digest, SelectedRows]:
+        if scanned := {key: (part, item) for key, (part, item) in sources.items() if item}:
+            require_scan_workers(self._term)
+        write_sequence = self._lease_write_sequence(pending)
         empty_list = await self._term.blobs.put_record(
             BlockList(()), write_sequence, RECORD_TIMEOUT
         )
         results = dict.fromkeys(sources, SelectedRows(empty_list, merge_summaries([]), ()))
-        scanned = {key: (part, item) for key, (part, item) in sources.items() if item}
         return results | (await queue.select_rows(scanned, write_sequence) if scanned else {})
 
 

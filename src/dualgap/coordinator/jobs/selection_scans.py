@@ -12,6 +12,7 @@ import numpy as np
 from dualgap.checkpoints.committed_state import read_block_lists
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import UnavailableError
+from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.operations.selection_tasks import PartitionFilters, SelectedRows, SelectPartitions
 from dualgap.operations.worker_calls import create_operation_id, run_hedged_operations
 from dualgap.protocol.records import Partition
@@ -31,6 +32,12 @@ LINGER_SECONDS_PER_ROW, MAX_LINGER_SECONDS = 3e-8, 5.0
 
 # By selection key.
 Sources = Mapping[Digest, tuple[Partition, RowFilter]]
+
+
+def require_scan_workers(term: Term) -> list[NodeIdentity]:
+    if not (workers := list(term.membership.list_available_nodes("worker").values())):
+        raise UnavailableError("the cluster has no live worker to select the rows")
+    return workers
 
 
 @dataclass(eq=False)
@@ -88,9 +95,7 @@ class ScanQueue:
     async def _run_requests(
         self, filters: Mapping[Partition, Mapping[Digest, RowFilter]], write_sequence: int
     ) -> list[list[SelectedRows]]:
-        blobs, membership = self._term.blobs, self._term.membership
-        if not (workers := list(membership.list_available_nodes("worker").values())):
-            raise UnavailableError("the cluster has no live worker to select the rows")
+        blobs, workers = self._term.blobs, require_scan_workers(self._term)
         holders = await run_blocking(HolderIndex, list(self._term.list_cached_keys().values()))
         block_lists = await read_block_lists(blobs, list(filters))
         row_count = sum(partition.summary.row_count for partition in filters)

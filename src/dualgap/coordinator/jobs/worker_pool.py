@@ -105,9 +105,9 @@ class WorkerPool:
         # of _worker_errors. A worker with too many gets no blocks until the next commit.
         self._job_errors, self._worker_errors = Counter[str](), Counter[str]()
         self._failed_workers: dict[NodeIdentity, str] = {}
-        # The first and the last write that full servers refused, since a round without any.
-        self._full_disk_times: tuple[float, float] | None = None
-        self._commit_time = -math.inf
+        # Whether a full server has refused a write since start_round, and the time of that call,
+        # advanced by each wait for owners.
+        self.has_refused_write, self._round_start_time = False, 0.0
         self._admit_workers()
 
     def close(self) -> None:
@@ -133,9 +133,6 @@ class WorkerPool:
     def record_commit(self, manifest: Manifest) -> None:
         self.manifest, self.last_error = manifest, None
         self.group_index = GroupIndex(manifest.groups)
-        if self._full_disk_times and self._full_disk_times[1] <= self._commit_time:
-            self._full_disk_times = None
-        self._commit_time = self._term.membership.time
         self._job_errors.clear()
         self._worker_errors.clear()
         self._failed_workers.clear()
@@ -150,10 +147,12 @@ class WorkerPool:
         are_all_full = self.workers and self._loader.full_workers.keys() >= self.workers.keys()
         return bool(are_all_full) and self.scheduler.count_unowned_blocks() > 0
 
-    def get_full_disk_seconds(self) -> float:
-        """Return for how long full servers have refused a write of every round."""
-        first_time, last_time = self._full_disk_times or (0.0, 0.0)
-        return last_time - first_time
+    def start_round(self) -> None:
+        self.has_refused_write, self._round_start_time = False, self._term.membership.time
+
+    def get_active_seconds(self) -> float:
+        """Return the time since start_round, without that in wait_for_owners."""
+        return self._term.membership.time - self._round_start_time
 
     def record_success(self, worker_id: str) -> None:
         del self._consecutive_errors[worker_id]
@@ -163,10 +162,7 @@ class WorkerPool:
         """Note a failed call. update_workers evicts the worker, or fails the job."""
         self.last_error = f"{node_id}: {error}"
         self._consecutive_errors[node_id] += is_own_fault
-        if isinstance(error, DiskFullError):
-            time = self._term.membership.time
-            first_time, _ = self._full_disk_times or (time, time)
-            self._full_disk_times = first_time, time
+        self.has_refused_write |= isinstance(error, DiskFullError)
         if node_id in self.workers and not isinstance(error, CallTimeoutError):
             self._tasks.start_task(self._probe_worker(node_id))
         if self._term.is_error_transient(error):
@@ -181,7 +177,7 @@ class WorkerPool:
     async def wait_for_owners(self, needs_all_blocks: bool) -> None:
         """Precedes each attempt. Rows that two passes in a row omit cost more than their load."""
         scheduler, membership = self.scheduler, self._term.membership
-        count_unowned = scheduler.count_unowned_blocks
+        count_unowned, start_time = scheduler.count_unowned_blocks, membership.time
 
         def has_handover() -> bool:
             times = self._handover_times
@@ -200,6 +196,7 @@ class WorkerPool:
             if worker_id not in scheduler.owned_blocks:
                 self._evict_worker(worker_id, "it is stopping")
         self._attempt_time, self._attempt_fractions = membership.time, scheduler.get_fractions()
+        self._round_start_time += membership.time - start_time
 
     def finish_attempt(self, attempt: Attempt, attempt_times: AttemptTimes) -> None:
         """Update the shares from a closed attempt. Blocks may start to move."""
