@@ -6,8 +6,8 @@
 
 **Cause.** The 16 MiB were in an unnamed file, which ended with the process.
 
-**Fix.** The file is `blobs/reserved-space`, and a start counts its allocated blocks.
+**Fix.** The file is `blobs/reserved-space`, and a start counts its allocated blocks. They lie beyond its end (`FALLOC_FL_KEEP_SIZE`): a first version with `posix_fallocate` added 16 MiB of zeros to every copy of the directory.
 
 **Tests.** `tests/storage/test_reserving_disk.py`.
 
-**Cost.** A copy of a server's directory has 16 MiB of zeros more.
+**Cost.** A file system without `fallocate` gets no allocated space.

@@ -101,7 +101,7 @@ def write_backup(client: Client) -> None:
 def remove_machine_state(directory: Path) -> None:
     """Remove paths, process ids and random ports, which a copy could share with other processes."""
     shutil.rmtree(directory / LOG_DIRECTORY)
-    for path in [*directory.rglob("*lock"), *directory.rglob("reserved-space")]:
+    for path in directory.rglob("*lock"):
         path.unlink()
     layout = read_layout(directory)
     is_etcd = layout.metadata == "etcd"

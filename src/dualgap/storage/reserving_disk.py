@@ -1,6 +1,7 @@
 """A server's disk, on which other programs cannot take the space that a deletion needs."""
 
 import contextlib
+import ctypes
 import os
 import threading
 from collections.abc import Sequence
@@ -15,6 +16,14 @@ ALLOCATED_SIZE = 16 << 20
 MIN_FREE_SIZE = 4 * ALLOCATED_SIZE
 # A write may also need blocks for a directory entry and for the file system's own records.
 METADATA_SIZE = 64 << 10
+FALLOC_FL_KEEP_SIZE = 1
+
+
+def _allocate_blocks(path: Path, byte_count: int) -> None:
+    """The file's length is 0, so a copy of its directory reads and stores nothing for it."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        extent = ctypes.c_int64(0), ctypes.c_int64(byte_count)
+        ctypes.CDLL(None).fallocate(file.fileno(), FALLOC_FL_KEEP_SIZE, *extent)
 
 
 class ReservingDisk(FileDisk):
@@ -30,8 +39,7 @@ class ReservingDisk(FileDisk):
         self._reserve_path = self._directory / RESERVE_FILE
         self._allocated_size = 0
         with contextlib.suppress(OSError):
-            status = self._reserve_path.stat()
-            self._allocated_size = min(status.st_size, 512 * status.st_blocks)  # It may be sparse.
+            self._read_allocated_size()
 
     def list_files(self) -> dict[str, int]:
         return {name: size for name, size in super().list_files().items() if name != RESERVE_FILE}
@@ -54,9 +62,11 @@ class ReservingDisk(FileDisk):
         with self._lock, contextlib.suppress(OSError):
             is_incomplete = self._allocated_size < ALLOCATED_SIZE
             if is_incomplete and super().get_free_byte_count() >= MIN_FREE_SIZE:
-                with open(os.open(self._reserve_path, os.O_RDWR | os.O_CREAT, 0o600), "wb") as file:
-                    os.posix_fallocate(file.fileno(), 0, ALLOCATED_SIZE)
-                self._allocated_size = ALLOCATED_SIZE
+                _allocate_blocks(self._reserve_path, ALLOCATED_SIZE)
+                self._read_allocated_size()
+
+    def _read_allocated_size(self) -> None:
+        self._allocated_size = min(ALLOCATED_SIZE, 512 * self._reserve_path.stat().st_blocks)
 
     def _release_space(self, size: int) -> bool:
         """Return whether any was left."""
@@ -65,5 +75,7 @@ class ReservingDisk(FileDisk):
                 return False
             self._allocated_size = max(0, self._allocated_size - size)
             with contextlib.suppress(FileNotFoundError):  # An operator has freed its space.
+                # Only a truncation that shortens the file frees its blocks.
+                os.truncate(self._reserve_path, ALLOCATED_SIZE)
                 os.truncate(self._reserve_path, self._allocated_size)
             return True

@@ -16,6 +16,8 @@ from tests.simulation.replicas import get_index_entries
 from tests.simulation.runner import wait_until
 from tests.simulation.violations import Violation
 
+pytestmark = pytest.mark.slow
+
 
 def count_bytes(server):
     return sum(entry.length for entry in get_index_entries(server).values())
