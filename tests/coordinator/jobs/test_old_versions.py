@@ -6,9 +6,10 @@ import pytest
 
 from dualgap.coordinator.jobs.job_runner import JobRunner
 from dualgap.coordinator.jobs.old_versions import FULL_DISK_TIMEOUT, SpaceShortage
+from dualgap.coordinator.maintenance.garbage_collector import GRACE_SECONDS, MAX_SCAN_SECONDS
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
+from dualgap.storage.blob_service import PURGE_INTERVAL, RECORD_RESERVE_SIZE
 from tests.coordinator.jobs.support import run_job
 from tests.coordinator.support import create_simulation, run_steps
 from tests.simulation.disk import DEFAULT_FREE_BYTE_COUNT
@@ -17,6 +18,7 @@ from tests.simulation.runner import wait_until
 from tests.simulation.violations import Violation
 
 pytestmark = pytest.mark.slow
+COLLECTION_SECONDS = api.IMPORT_LEASE_SECONDS + GRACE_SECONDS + MAX_SCAN_SECONDS + PURGE_INTERVAL
 
 
 def count_bytes(server):
@@ -102,7 +104,7 @@ def test_job_on_full_servers_frees_the_duals_of_old_versions(monkeypatch, option
 
 @pytest.mark.parametrize(
     ("seconds", "foreign_byte_count"),
-    [(api.IMPORT_LEASE_SECONDS + 45, 0), (2 * FULL_DISK_TIMEOUT, 10 << 20)],
+    [(COLLECTION_SECONDS - 5, 0), (2 * FULL_DISK_TIMEOUT, 10 << 20)],
     ids=["killed_import", "other_program"],
 )
 def test_temporary_or_larger_shortage_releases_nothing(monkeypatch, seconds, foreign_byte_count):

@@ -11,24 +11,22 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from dualgap.coordinator.maintenance.garbage_collector import GRACE_SECONDS, MAX_SCAN_SECONDS
 from dualgap.coordinator.state.reads import READ_TIMEOUT
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import UnavailableError
-from dualgap.protocol.api import IMPORT_LEASE_SECONDS
 from dualgap.protocol.records import Root, Version
 from dualgap.protocol.transitions import find_certified_version
 from dualgap.runtime.concurrency import gather_results, get_loop_time
 from dualgap.storage.blob_messages import GetSpaceShortage
-from dualgap.storage.blob_service import PURGE_INTERVAL
 from dualgap.storage.digests import Digest
 
 logger = logging.getLogger(__name__)
 
-# The longest time until the space of unreferenced blobs returns, as that of a killed import.
-FULL_DISK_TIMEOUT = IMPORT_LEASE_SECONDS + GRACE_SECONDS + MAX_SCAN_SECONDS + PURGE_INTERVAL
+# The longest time until the space of a killed import returns: its lease, the garbage collector's
+# grace period and longest interval, and a server's purge interval.
+FULL_DISK_TIMEOUT = 135.0
 # One refusal is evidence for at most this long. A longer time without a round ends a shortage.
-MAX_REFUSAL_SECONDS = GRACE_SECONDS
+MAX_REFUSAL_SECONDS = 15.0
 
 
 class SpaceShortage:
