@@ -66,6 +66,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 |---|---|---|
 | [partial-partitions.md](partial-partitions.md) | Leaders and links that answer, but make no progress | Current |
 | [online-backup.md](online-backup.md) | Backups of a running cluster, pruning without a lock, and a restore as one commit | Current |
+| [backup-retention.md](backup-retention.md) | What a pruning may delete, the order of backups, and the cost of verification | Current |
 | [blob-storage.md](blob-storage.md) | Pack files and hedged reads | Current. collection-at-the-limits.md extends its reserve |
 | [collection-at-the-limits.md](collection-at-the-limits.md) | Collection on full servers and behind waiting operations, with its safety argument | Current |
 | [reused-state.md](reused-state.md) | Owners and fallbacks of the state that jobs reuse, and the scope of errors | Current |
@@ -102,6 +103,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [window-moves.md](window-moves.md) | A window moves only as far as later rows justify | Current |
 | [time-parts.md](time-parts.md) | Times from named parts, and plausible epochs | Current |
 | [changing-columns.md](changing-columns.md) | `--feature-columns`, and adding a column or a cross | Current |
+| [feature-presence.md](feature-presence.md) | Which columns a job's rows have, and the cost of recording that | Current |
 | [scale-trial.md](scale-trial.md) | Sparse models, the feature sketch and changing columns on running clusters | Record |
 | [scoring-without-weights.md](scoring-without-weights.md) | The layout of a scored file | Current |
 | [files-of-other-tools.md](files-of-other-tools.md) | Side files, and gaps of pyarrow's S3 client | Current |
