@@ -128,12 +128,12 @@ class BranchOperator(Operator):
         restore_disks(backup)
         self.cluster.metadata.revisions = store_backup
 
-    async def restore_all_but_a_replica(self, commit_count):
-        """Like restore_servers. Return the omitted server, which has the newest root."""
+    async def restore_all_but_one(self, commit_count, has_root):
+        """Like restore_servers. Return the omitted server, which has or lacks the newest root."""
         backups = await self._commit_after_backup(self.servers, commit_count)
         request = FindBlobs([self.read_record().pointer.digest], includes_recoverable=False)
         replies = [await self._network.call(item.node_id, request, 5.0) for item in self.servers]
-        omitted = self.servers[[bool(reply) for reply in replies].index(True)]
+        omitted = self.servers[[bool(reply) for reply in replies].index(has_root)]
         await self.replace_store(backups[1], self.servers)
         restore_disks({key: item for key, item in backups[0].items() if key not in omitted.disks})
         return omitted

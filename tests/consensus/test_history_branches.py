@@ -11,6 +11,7 @@ from dualgap.coordinator.node import KNOWN_RECORD_REFRESH_SECONDS
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from tests.consensus.cluster_operator import BranchOperator, copy_disks, erase_disks, restore_disks
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.cluster import Machine
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -185,13 +186,21 @@ def test_idle_follower_does_not_wait_for_replaced_witnesses_after_a_loss_of_etcd
     operator.run_steps(lose_metadata)
 
 
-@pytest.mark.parametrize("server_count", [3, 5])
-@pytest.mark.parametrize("decision", ["restore", "keep_commits"])
-def test_restore_that_omits_the_directory_of_one_witness_is_not_undone(server_count, decision):
+@pytest.mark.parametrize(
+    ("decision", "server_count", "has_root"),
+    [
+        *itertools.product(["restore", "keep_commits"], [3, 5], [True]),
+        ("restore", 5, False),
+        pytest.param("keep_commits", 5, False, marks=mark_known_issue("kept-commits-lack-a-root")),
+    ],
+)
+def test_restore_that_omits_the_directory_of_one_witness_is_not_undone(
+    decision, server_count, has_root
+):
     operator = BranchOperator(server_count)
 
     async def restore_backup():
-        omitted = await operator.restore_all_but_a_replica(commit_count=1)
+        omitted = await operator.restore_all_but_one(1, has_root)
         restored = [server for server in operator.servers if server is not omitted]
         await operator.start_machines(operator.servers)
         await operator.start_machines(operator.other_machines)
@@ -206,7 +215,10 @@ def test_restore_that_omits_the_directory_of_one_witness_is_not_undone(server_co
             for server, name in itertools.product(restored, SLOT_NAMES):
                 server.disks[1].delete_file(name)
         await operator.start_machines([omitted] if decision == "restore" else restored)
-        assert await operator.is_worker_drained() == (decision == "restore")
+        try:
+            assert await operator.is_worker_drained() == (decision == "restore")
+        except UnavailableError as error:
+            raise KnownIssueError if "no server has Root" in str(error) else error from None
         assert not operator.refusals
 
     operator.run_steps(restore_backup)

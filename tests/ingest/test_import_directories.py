@@ -4,10 +4,10 @@ import pytest
 
 from dualgap.client.datasets import worker_sources
 from dualgap.errors import ConflictError, InvalidInputError
-from tests.client.datasets.test_absent_uri_workers import uri_workers as uri_workers
 from tests.files.object_stores import bucket as bucket
 from tests.helpers import wait_until
 from tests.ingest.support import format_rows, omit_workers, start_worker_disks, write_rows
+from tests.ingest.uri_workers import uri_workers as uri_workers
 
 OVERWRITE = {"replace": False, "overwrite": True}
 

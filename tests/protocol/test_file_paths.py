@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from dualgap.errors import ConflictError
 from dualgap.protocol.import_decision import ImportRules, decide_import
 from dualgap.protocol.records import FilePath
-from tests.protocol.test_import_decision import create_file, format_rows
+from tests.protocol.letter_files import create_file, format_rows
 
 DIRECTORY_KEYS = {"a": 1, "b": 1, "c": 2}
 REFUSED = None

@@ -4,26 +4,14 @@ import cProfile
 import itertools
 import pstats
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol.import_decision import ImportRules, decide_import
-from dualgap.protocol.records import FilePath, Partition
+from dualgap.protocol.records import FilePath
 from dualgap.rows.row_identity import RowIdentity
-from dualgap.rows.summary import RowSummary
-
-
-def create_file(text):
-    """Each letter of ROWS is a run of rows, and has one anchor."""
-    location, rows = text.split("=")
-    worker, _, name = location.rpartition(":")
-    anchors = np.array(sorted(map(ord, rows)), "<u8").tobytes()
-    identity = RowIdentity(int(rows or "0", 36), 0, int(rows or "0", 36), 0, 0, (), anchors)
-    paths = (FilePath(name, (), (worker,) if worker else None),)
-    summary = RowSummary(len(rows), *[0] * 9, ())
-    return Partition(f"{rows}-0-", name, rows, summary, 0, row_identity=identity, paths=paths)
+from tests.protocol.letter_files import create_file, format_rows
 
 
 def import_files(stored, listing, named_paths=(), **rules):
@@ -39,10 +27,6 @@ def import_files(stored, listing, named_paths=(), **rules):
 
 def store_files(listing):
     return import_files((), listing).partitions
-
-
-def format_rows(partitions):
-    return " ".join(part.block_list for part in partitions)
 
 
 OVERWRITE, APPEND, REPLACE = {"overwrite": True}, {"append": True}, {"replace": True}

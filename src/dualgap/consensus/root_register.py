@@ -186,6 +186,10 @@ class RootRegister:
             raise UnavailableError(f"a commit preceded the declaration of {node_id!r}; retry")
         self._lost_ids = set()
 
+    def record_drains(self, server_set: ServerSet) -> None:
+        """server_set has the drains of the root that is about to be committed."""
+        self._undrained_ids = {item.node_id for item in server_set.servers if not item.is_draining}
+
     async def add_members(self, node_ids: Collection[str], server_set: ServerSet) -> list[str]:
         """Without replicas, make later starts require the disks of the servers in node_ids.
 
@@ -197,7 +201,6 @@ class RootRegister:
             new_ids = {item.node_id for item in servers} - {item.node_id for item in record.members}
             return sorted(new_ids.intersection(node_ids)) if record.is_unanimous else []
 
-        self._undrained_ids = {item.node_id for item in server_set.servers if not item.is_draining}
         if list_missing_ids():
             with contextlib.suppress(UnavailableError):
                 await self._adapt_unanimous_witnesses(self._newest_acknowledged, server_set)

@@ -1,7 +1,5 @@
 """Workers that import from one URI have no files of their own, so a preempted one is not needed."""
 
-import os
-
 import pytest
 from msgspec.structs import replace
 
@@ -9,23 +7,7 @@ from dualgap import Client
 from dualgap.client.session.connection import Connection
 from dualgap.errors import UnavailableError
 from tests.files.object_stores import bucket as bucket
-from tests.ingest.support import NODE_IDS, format_rows, start_worker_disks
-
-
-@pytest.fixture
-def uri_workers(tmp_path, bucket, monkeypatch):
-    """The workers a and b import from one URI, and c from another."""
-    # Child processes inherit the process's environment, not a replaced os.environ.
-    for name in os.environ.keys() - bucket.environment.keys():
-        monkeypatch.delenv(name)
-    for name, value in bucket.environment.items():
-        monkeypatch.setenv(name, value)
-    bucket.put_objects({"first/logs/hour-1": format_rows(5), "second/logs/hour-2": format_rows(7)})
-    with start_worker_disks(tmp_path) as disks:
-        for node_id, prefix in zip(NODE_IDS, ("first", "first", "second"), strict=True):
-            disks.stop_worker(node_id)
-            disks.start_worker(node_id, uri=f"s3://logs/ads/{prefix}{bucket.query}")
-        yield disks
+from tests.ingest.uri_workers import uri_workers as uri_workers
 
 
 def test_absent_worker_is_needed_only_if_no_live_one_has_its_uri(uri_workers, monkeypatch):

@@ -291,6 +291,7 @@ class RootWriter:
         confirmation = self._require_durable_blobs(root, server_set, contents, replica_ids)
         await gather_results([*map(store_record, records), confirmation])
         undrained_ids = set(self.root.drained_nodes).difference(root.drained_nodes)
+        self.register.record_drains(server_set)
         missing_ids = await self.register.add_members(replica_ids | undrained_ids, server_set)
         if node_ids := sorted(replica_ids.intersection(missing_ids)):
             raise UnavailableError(
