@@ -95,7 +95,7 @@ class WorkerPool:
         self._missed_times: dict[str, float] = {}
         # The time of the heartbeat after which each silent worker was last probed.
         self._probed_times: dict[str, float] = {}
-        self._closed_id = 0, 0
+        self._closed_id, self._closed_time = (0, 0), 0.0
         # Loads would fetch the same rows as those tasks, and duals that they are about to replace.
         self.has_backup_pass, self._deferral_end_time = False, 0.0
         self._consecutive_errors = Counter[str]()
@@ -201,6 +201,8 @@ class WorkerPool:
     def finish_attempt(self, attempt: Attempt, attempt_times: AttemptTimes) -> None:
         """Update the shares from a closed attempt. Blocks may start to move."""
         self._closed_id = attempt.request.attempt_id
+        # The membership's time can lag by a tick.
+        self._closed_time = self._term.membership.time + self._term.get_tick_seconds()
         self.has_backup_pass, self._deferral_end_time = False, 0.0
         members, quorum = self._term.membership.members, max(1, count_quorum(len(attempt.groups)))
         deadline_seconds = self._timing.get_deadline_seconds()
@@ -364,10 +366,13 @@ class WorkerPool:
             if self._probed_times.get(worker_id) != member.last_heartbeat_time:
                 self._probed_times[worker_id] = member.last_heartbeat_time
                 self._tasks.start_task(self._probe_worker(worker_id))
-        if (missed_time := self._missed_times.get(worker_id, math.inf)) < self._attempt_time:
-            report_time = self._attempt_time + self._timing.get_round_seconds()
-            if membership.time > max(missed_time + deadline_seconds, report_time):
-                return self._evict_worker(worker_id, "it has sent no report for a deadline", True)
+        missed_time = self._missed_times.get(worker_id, math.inf)
+        # A deadline that ends between two attempts leaves it a round of the next one to report.
+        report_time = self._attempt_time + self._timing.get_round_seconds()
+        is_round_missed = missed_time < self._attempt_time and membership.time > report_time
+        silence_end_time = membership.time if is_round_missed else self._closed_time
+        if silence_end_time > missed_time + deadline_seconds:
+            return self._evict_worker(worker_id, "it has sent no report for a deadline", True)
         is_stalled = membership.time < member.last_heartbeat_time + self._timing.pass_seconds
         if is_stalled or self._is_live(member):
             self._needs_plan |= self._silence_end_times.pop(worker_id, None) is not None
