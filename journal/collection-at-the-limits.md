@@ -65,7 +65,8 @@ On 5e5 generated rows with 20 nonzeros, a link of a chain of duals took 0.4 to 0
 | Another program leaves 0 bytes. Time of `dataset delete` | 1.5 s | 4.4 s |
 | Five certified versions fill the servers. Time of the next job, whose audit passes, with the first timeout of 45 s | 57 s | 57 s |
 
-Each is one run on a loaded machine. The simulator passed 1,480 seeds with `full_disks`, of which 400 had one replica, and 600 others.
+Each is one run on a loaded machine. The simulator passed 1,480 seeds with `full_disks`, of which 400 had one replica, and 600 others. With the present conditions for a release, it passed 360 with `full_disks`, of which 60 had one replica, and 300 others.
+Few seeds get as far as a release: 108, 323 and 420 do with `--faults full_disk`.
 
 ## Rejected
 
