@@ -6,7 +6,7 @@ A model had the column types of its dataset, which only grow. Scoring therefore 
 ## Decision
 
 The parser records in `Partition.feature_presence` which columns and crosses have an entry in each group of rows. It groups by interval, by each attribute, by the presence of each extra label,
-and by all of them. Any window, `--where` and label selects whole groups of the last table. A table is omitted if all its groups are equal, or if it has over 1,024, and the others then give a superset.
+and by all of them. Any window, `--where` and label selects whole groups of the last table. A table is omitted if all its groups are equal, and the last one if it has over 1,024. The others then give a superset.
 A plan omits the types of the columns that its rows lack, which every scorer and released reader already skips. `validate_dataset` uses the same record for the evaluated rows.
 
 All other options were rejected by reasoning.
@@ -16,7 +16,7 @@ All other options were rejected by reasoning.
 | One list of columns for each partition | A file has several markets and intervals |
 | Look for a column's index among the stored entries | A category has no known index, and a colliding entry is exactly the case that matters |
 | A hidden attribute with each row's columns, which the selection's scan reads | Exact for any number of values, but it changes the bytes of blocks, which row identities and the repair of stored partitions reproduce |
-| Tables without a limit | An attribute may have 4,096 values in each file, and every request for a dataset reads the record of all partitions |
+| Combinations without a limit | Each attribute may have 4,096 values in each file, and every request for a dataset reads the record of all partitions |
 | A new field of the model that lists the skipped columns | The readers of 0.3.0 and 0.4.0 would ignore it |
 
 A numeric column that is 0 in all rows has no entry and no trained weight either, so it is skipped too.

@@ -15,4 +15,4 @@
 **Open.** Two tests are expected to fail.
 
 - `test_holdout_loss_omits_a_column_that_only_unselected_training_rows_have`: the losses of `--validation-dataset` include the colliding weights of such a column. The published model skips it.
-- `test_attribute_with_many_values_excludes_a_feature`: `--where` on an attribute with over 1,024 values in one file excludes no column. Nor does a partition of release 0.4.0, except a column that it was read without.
+- `test_selectors_with_many_combinations_exclude_a_feature`: with over 1,024 combinations in one file, each condition and the window exclude columns only separately. A partition of release 0.4.0 excludes none, except a column that it was read without.

@@ -16,6 +16,7 @@ from dualgap.rows.feature_presence import (
     merge_presence,
     tabulate_presence,
 )
+from dualgap.rows.packed.layout import MAX_ATTRIBUTE_VALUE_COUNT
 from dualgap.rows.sparse_rows import EMPTY_ROWS, Attribute
 from dualgap.schema.specification import ExtraColumns
 from tests.known_issues import KnownIssueError, mark_known_issue
@@ -55,11 +56,18 @@ def test_selection_has_exactly_the_features_of_its_rows(seed):
             assert list_present_features(encoded, predicates, set()) == expected
 
 
-@mark_known_issue("untrained-column-gets-colliding-weights")
 def test_attribute_with_many_values_excludes_a_feature():
-    shops = np.arange(MAX_GROUP_COUNT + 1)
+    shops = np.arange(MAX_ATTRIBUTE_VALUE_COUNT)
     encoded = record_presence({("user",): shops >= 0, ("price",): shops > 0}, shops * 0, shops, 2)
-    features = list_present_features(encoded, {SHOP_SELECTOR: partial(eq, b"0")}, set())
+    assert list_present_features(encoded, {SHOP_SELECTOR: partial(eq, b"0")}, set()) == {("user",)}
+
+
+@mark_known_issue("untrained-column-gets-colliding-weights")
+def test_selectors_with_many_combinations_exclude_a_feature():
+    times, shops = np.divmod(np.arange(2 * MAX_GROUP_COUNT), MAX_GROUP_COUNT)
+    flags = {("user",): shops >= 0, ("price",): (shops > 0) | (times == 0)}
+    predicates = {TIME_SELECTOR: partial(le, 1), SHOP_SELECTOR: partial(eq, b"0")}
+    features = list_present_features(record_presence(flags, times, shops, 2), predicates, set())
     assert ("user",) in features
     if ("price",) in features:
-        raise KnownIssueError("the rows of shop=0 count as having a price")
+        raise KnownIssueError("the unexpired rows of shop=0 count as having a price")

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.rows.packed.layout import MAX_ATTRIBUTE_VALUE_COUNT
 from dualgap.rows.sparse_rows import Rows
 from dualgap.schema.specification import ExtraColumns
 
@@ -30,11 +31,16 @@ MAX_GROUP_COUNT = 1024
 class FeaturePresence(msgspec.Struct, frozen=True, array_like=True):
     """tables groups the rows by no selector, by each one, and by all of them.
 
-    A table with more than MAX_GROUP_COUNT groups is omitted.
+    A table with more groups than _get_group_limit returns is omitted.
     """
 
     features: tuple[Feature, ...]
     tables: dict[tuple[Selector, ...], PresenceTable]
+
+
+def _get_group_limit(selectors: Sequence[Selector]) -> int:
+    """The table of one attribute is never omitted, so that one condition has exact features."""
+    return MAX_GROUP_COUNT if len(selectors) > 1 else MAX_ATTRIBUTE_VALUE_COUNT
 
 
 def tabulate_presence(
@@ -64,7 +70,7 @@ def tabulate_presence(
         _, groups, positions = np.unique(
             codes * bool(names), return_index=True, return_inverse=True
         )
-        if len(groups) <= MAX_GROUP_COUNT:
+        if len(groups) <= _get_group_limit(names):
             merged = np.zeros((len(groups), masks.shape[1]), np.uint8)
             np.bitwise_or.at(merged, positions, masks)
             tables[names] = {
@@ -102,7 +108,7 @@ def merge_presence(parts: Iterable[FeaturePresence | None]) -> FeaturePresence |
         for values, mask in (item for part in others for item in part.tables[names].items()):
             if (earlier := table.setdefault(values, mask)) != mask:
                 table[values] = _unite_masks([earlier, mask]).to_bytes(len(mask), "little")
-        if len(table) <= MAX_GROUP_COUNT:
+        if len(table) <= _get_group_limit(names):
             tables[names] = table
     return FeaturePresence(first.features, tables)
 

@@ -182,10 +182,9 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
             return self
         replace, columns = msgspec.structs.replace, {name for names in features for name in names}
         types = {name: item for name, item in self.column_types or () if name in columns}
-        # Without optional columns, all rows were read with each cross, and a model must list it.
         untrained = tuple(
             cross
-            for cross in (hashing.crosses if self.has_optional_columns else ())
+            for cross in hashing.crosses
             if cross not in features and columns.issuperset(cross)
         )
         crosses = tuple(cross for cross in hashing.crosses if cross not in untrained)
@@ -204,12 +203,10 @@ class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
 
     def restore_features(self) -> "FeatureSpecification":
         """Undo select_features: return the specification that the training rows were read with."""
-        if not (self.hashing and (untrained := self.untrained_features)):
+        if not (untrained := self.untrained_features):
             return self
-        crosses = tuple(sorted({*self.hashing.crosses, *untrained.crosses}))
         return msgspec.structs.replace(
-            self,
-            hashing=msgspec.structs.replace(self.hashing, crosses=crosses),
+            _adopt_untrained_crosses(self, self),
             column_types=sort_column_types(dict(untrained.column_types) | self.get_column_types()),
             map_paths=tuple(sorted({*untrained.map_paths, *(self.map_paths or ())}))
             or msgspec.UNSET,
@@ -421,6 +418,17 @@ def require_separate_labels(specification: FeatureSpecification) -> None:
             )
 
 
+def _adopt_untrained_crosses(
+    specification: FeatureSpecification, model: FeatureSpecification
+) -> FeatureSpecification:
+    """Add the crosses that model omits, with or without which rows may have been read."""
+    if not ((hashing := specification.hashing) and model.untrained_features):
+        return specification
+    crosses = tuple(sorted({*hashing.crosses, *model.untrained_features.crosses}))
+    hashing = msgspec.structs.replace(hashing, crosses=crosses)
+    return msgspec.structs.replace(specification, hashing=hashing)
+
+
 def _adopt_columns(
     specification: FeatureSpecification, other: FeatureSpecification
 ) -> FeatureSpecification:
@@ -538,6 +546,9 @@ def require_same_specification(
             f"the vector column is {actual.vector_column!r}, expected {expected.vector_column!r}"
         )
     else:
+        for model in actual, expected:
+            actual = _adopt_untrained_crosses(actual, model)
+            expected = _adopt_untrained_crosses(expected, model)
         actual, expected = _adopt_columns(actual, expected), _adopt_columns(expected, actual)
         actual = _adopt_numeric_columns(actual, expected)
         expected = _adopt_numeric_columns(expected, actual)

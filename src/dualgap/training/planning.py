@@ -373,7 +373,8 @@ def _validate_warm_start(
     options: JobOptions, specification: FeatureSpecification, previous: WeightIndex
 ) -> None:
     owner = f"the certified version of model {options.model!r}"
-    merge_specifications([(owner, previous.specification), ("warm start", specification)])
+    stored = previous.specification.restore_features()
+    merge_specifications([(owner, stored), ("warm start", specification)])
     targets, previous_targets = specification.target_columns, previous.specification.target_columns
     if targets and previous_targets and targets.label_column != previous_targets.label_column:
         raise ConflictError(

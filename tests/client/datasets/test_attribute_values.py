@@ -13,6 +13,7 @@ from dualgap import ReadOptions
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.views import describe_job
 from dualgap.scoring.evaluation import evaluate_files
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 FIRST_UUID, SECOND_UUID = UUID(int=3**80), UUID(int=5**55)
 IGNORED = ReadOptions(attribute_columns=("key",), ignore_columns=("key",))
@@ -131,6 +132,14 @@ def test_type_of_an_ignored_attribute_refuses_no_file(logs, stored, evaluated):
     groups = evaluate_files([path], model, group_column="key")["groups"]
     assert [item["row_count"] for item in groups] == [count // 2] * 2
     assert evaluate_files([path], model, where={"key": stored[0]})["row_count"] == count // 2
+
+
+@mark_known_issue("ignored-attribute-has-two-spellings")
+def test_ignored_number_of_text_files_has_any_digits(logs):
+    for text in "0.5", "0.50":
+        logs.add_file([text], suffix="csv")
+    if (row_count := logs.train_model(where="key=0.5")[0].metadata.row_count) != 8:
+        raise KnownIssueError(f"row_count={row_count}, expected 8")
 
 
 def test_uuid_may_be_text_or_bytes(logs):

@@ -138,6 +138,19 @@ def test_warm_start_on_files_keeps_the_type_of_an_empty_column(
     assert (actual.column_types, actual.map_paths) == (expected.column_types, expected.map_paths)
 
 
+def test_warm_start_keeps_the_role_of_an_empty_column(shared_client, unique_name, write_hour):
+    def submit_hour(hour, values):
+        options = create_job_options(unique_name, (), warm_start=True)
+        job = shared_client.submit_job(options, write_hour(hour, ".csv", version=values))
+        assert shared_client.wait_for_job(job.options.job_id).state == "certified"
+
+    submit_hour(0, ["17.1.2", "17"])
+    submit_hour(1, [None])
+    with pytest.raises(ConflictError, match="--categorical-columns version"):
+        submit_hour(2, ["17.1", "16.4"])
+    submit_hour(3, ["17.1.2"])
+
+
 def test_binary_uuids_of_a_column_without_a_type_are_groups(shared_client, unique_name, write_hour):
     identifiers = [uuid.UUID(int=2**127 + index) for index in range(2)]
     path = write_hour(0, shop=[item.bytes for item in identifiers])

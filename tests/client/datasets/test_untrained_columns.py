@@ -6,10 +6,12 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
+from scipy.special import logit
 
 from dualgap import ReadOptions, create_job_options, predict_row, predict_table
 from dualgap.errors import ConflictError
 from dualgap.operations.dataset_evaluation import validate_dataset
+from dualgap.scoring.evaluation import evaluate_files
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 ROW_COUNT, START_TIME = 800, 1_767_571_200
@@ -109,6 +111,33 @@ def test_features_that_no_partition_has_gained_are_omitted(shared_client, unique
     assert features == {("user",), ("market",), ("price",), ("market", "user")}
 
 
+def test_cross_of_required_columns_is_omitted(shared_client, unique_name, tmp_path):
+    client, name, table = shared_client, unique_name, create_table(0).select(["label", "user"])
+    options = ReadOptions(feature_count=64, crosses=[("app", "page")])
+
+    def add_columns(has_app, has_page):
+        columns = {"app": np.where(has_app, "a", ""), "page": np.where(has_page, "p", "")}
+        return pa.table(table.to_pydict() | columns)
+
+    client.import_table(name, add_columns(IS_PHONE, ~IS_PHONE), options)
+    client.train_model(name, name)
+    client.train_model(name, name, warm_start=True)
+    assert client.evaluate_version(name, name)["row_count"] == ROW_COUNT
+    model, flags = client.download_model(name), (~EVERY_ROW, EVERY_ROW)
+    neither, page, app, both = (
+        logit(predict_table(add_columns(first, second), model))
+        for first in flags
+        for second in flags
+    )
+    assert both == pytest.approx(app + page - neither, abs=1e-5)
+
+    pq.write_table(add_columns(EVERY_ROW, EVERY_ROW), path := tmp_path / "both.parquet")
+    assert evaluate_files([path], model, options) == evaluate_files([path], model)
+    job = client.submit_job(create_job_options(name, (), warm_start=True), path)
+    assert client.wait_for_job(job.options.job_id).state == "certified"
+    assert client.download_model(name).metadata.specification.hashing.crosses == (("app", "page"),)
+
+
 def compute_log_loss(client, name, table):
     predictions = predict_table(table, client.download_model(name))
     return -np.log(np.where(table["label"], predictions, 1 - predictions)).mean()
@@ -168,6 +197,24 @@ def test_earlier_holdout_may_have_an_empty_column(shared_client, unique_name):
     try:
         validate_earlier_holdout(shared_client, unique_name)
     except ConflictError as error:
+        raise KnownIssueError(str(error)) from error
+
+
+@mark_known_issue("earlier-holdout-with-empty-column-is-refused")
+def test_earlier_holdout_may_have_a_column_of_zeros(shared_client, unique_name):
+    table = create_table(0).drop_columns("price").append_column("price", [np.zeros(ROW_COUNT)])
+    shared_client.import_table(unique_name, table, replace(OPTIONS, numeric_columns="price"))
+    shared_client.train_model(unique_name, unique_name)
+    model, dataset = (
+        shared_client.download_model(unique_name),
+        shared_client.get_dataset(unique_name),
+    )
+    partitions = tuple(replace(part, feature_presence=UNSET) for part in dataset.partitions)
+    holdout = replace(dataset, partitions=partitions)
+    try:
+        validate_dataset("holdout", holdout, model.metadata.specification, "logistic")
+    except ConflictError as error:
+        assert "may have features of price," in str(error)
         raise KnownIssueError(str(error)) from error
 
 

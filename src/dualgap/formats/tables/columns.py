@@ -73,6 +73,9 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
     defaults = model_hashing or _infer_hashing(schema, request)
     offset_column = resolve_offset_column(schema, request)
     hashing = _apply_options(schema, request.options, defaults, offset_column or None)
+    if model_hashing and (untrained := request.known_specification.untrained_features):
+        crosses = tuple(cross for cross in hashing.crosses if cross not in untrained.crosses)
+        hashing = msgspec.structs.replace(hashing, crosses=crosses or model_hashing.crosses)
     if event_time := resolve_event_time(schema, request):
         hashing = _remove_time_columns(schema, request, hashing, event_time.columns)
     if request.has_optional_columns:
