@@ -34,3 +34,6 @@ A state is immutable, so any number of jobs may start from it. The job that host
 
 A timeout, a refused connection and a disk error concern a server, and suspend it for all jobs. Any other error is an answer to one job, such as an update that is not staged, an exception, or no memory for its shard. That job alone avoids the server, for the same time.
 Making every suspension local would be simpler, but each job would then wait for its own timeout on a server that is cut off.
+
+`test_selection_fails_only_if_no_server_has_the_weights` asserted the failure that is now withdrawn. Its port, `test_selection_trains_again_only_if_no_server_has_the_weights`,
+requires one new training after a loss and none with a stale server set. Its durability check exempts only the blob that the test removes.

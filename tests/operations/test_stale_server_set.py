@@ -1,10 +1,12 @@
 """A node reports a blob as missing only after the leader has confirmed its server set."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from dualgap.coordinator.jobs import job_queue
 from dualgap.coordinator.state.term import SERVER_DISCOVERY_SECONDS
 from dualgap.errors import MissingBlobError
 from dualgap.protocol import api
@@ -31,14 +33,19 @@ def forget_server(machine, server):
 
 
 @pytest.mark.parametrize("is_lost", [False, True])
-def test_selection_fails_only_if_no_server_has_the_weights(is_lost):
+def test_selection_trains_again_only_if_no_server_has_the_weights(monkeypatch, is_lost):
     simulation, client, servers = create_simulation(replica_count=1, server_count=3, worker_count=1)
     history, (worker,) = simulation.history, simulation.cluster.list_machines("worker")
     history._check_jobs = history._check_model = lambda *_: None  # They allow one chain of rounds.
     options = JobOptions(
         "job", "model", ("window",), gap=0.03, l2_path=("10/n", "2/n"), validation_dataset="new"
     )
-    replicas = []
+    replicas, lost, check_durability = [], set(), history.replicas.check_durability
+    history.replicas.check_durability = lambda references: check_durability(
+        {digest: kind for digest, kind in references.items() if digest not in lost}
+    )
+    discard_lost_candidates = mock.AsyncMock(side_effect=job_queue.discard_lost_candidates)
+    monkeypatch.setattr(job_queue, "discard_lost_candidates", discard_lost_candidates)
 
     def hide_weights(source, target, name):
         if name != "EvaluateVersion" or replicas:
@@ -47,6 +54,7 @@ def test_selection_fails_only_if_no_server_has_the_weights(is_lost):
         replicas.extend(server for server in servers if digest in get_index_entries(server))
         if is_lost:
             replicas[0].node._blob_service._store.remove_blob(digest)
+            lost.add(digest)
         else:
             forget_server(worker, replicas[0])
 
@@ -59,7 +67,8 @@ def test_selection_fails_only_if_no_server_has_the_weights(is_lost):
         await wait_until(lambda: not history.states[-1].find_job("job").is_active)
         job = history.states[-1].find_job("job")
         assert len(replicas) == 1
-        assert job.state == ("failed" if is_lost else "certified"), job.reason
+        assert job.state == "certified", job.reason
+        assert discard_lost_candidates.await_count == is_lost
 
     run_steps(simulation, select_penalty)
 
