@@ -25,10 +25,25 @@ The options were compared on the cases of `tests/protocol/test_windows_of_event_
 
 **Wrong guess.** The ratio of 2 first applied only if less than an eighth remained. A dataset of 1,200 rows then lost 900 for one file of 300.
 
+## Corrections
+
+A model tester found six [counterexamples](bugs/bug-window-rule-loses-current-rows.md). Where an input is undecidable, the corrections keep rows and let the window wait.
+
+| Case | Rule | Rejected option |
+|---|---|---|
+| A gap of the whole window | The ratio of 2 is quartered if one file follows, and halved after 60 days. Only a new file after the gap moves the window across it | The ratio 1 for one file: the wrong file had displaced a day, so it won at the next import. The ratio 1 for all: resumed logs would wait a whole window |
+| Current rows beside a backlog | They retain the file if they are in the next interval, or are half as many as a usual file has | Counting them for the newest interval: sentinels of two large files would move the window |
+| A quiet period | The period of one file, up to a day, may always expire. If the window waits, only intervals with at most a third of its quietest one's rows are refused | No refusal if the window waits: nobody learns of a wrong clock |
+| Sparse rows without a gap | Over a day of intervals with under an eighth of the usual rows acts as a gap, for windows only | The loss ratio alone: an expiring burst would move the window back. The same for jobs: a lasting drop of the traffic would freeze the ages |
+| A backfill without a window | A job skips the gaps before the first partition, if the rows from there on cover half a day or two half-lives, and are an eighth as dense | The order alone: a wrong file can be first in a listing |
+
 ## Limits and costs
 
-- A wrong clock that delivers half a window of rows moves the window, as resumed logs do. So does a full hour that is up to 8 hours ahead, which expires those hours early.
-- After a pause longer than the window, the old rows stay until half as many new ones exist. If the first new hours are at most half as full as the lower quartile, they are refused until a fuller one is listed with them.
+- A wrong clock that delivers half a window of rows in several files moves the window, as resumed logs do. It needs a whole window if it is over 60 days ahead. Correct files then count as a backfill until `--replace`. So does a full hour that is up to 8 hours ahead, which expires those hours early.
+- After a pause longer than the window, the old rows stay until half as many new ones exist, usually in two files. If the first new hours are at most a third as full as the quietest one, they are refused until a fuller one is listed with them.
+- After a lasting drop to under an eighth of the rows, the window waits until the new rows are an eighth of those that would expire.
+- If a backfill precedes the current files in the dataset's order and has over twice their rows, ages count from its end.
+- The window's part of an import of 16,800 partitions takes 1.05 to 1.14 s of CPU time, and took 0.45 to 0.58 s before the corrections.
 - A stray interval with under 1% of its file's typical rows, over a day after the others, is deleted with its partition. The result therefore depends slightly on the division into files.
 - An expired file with a fuller stray interval in the future is not remembered, and is parsed in each import that lists it.
 - `--replace` trusts the memory of expired files unless it removes more rows than it adds. It then reads them again, because the rest may not justify the earlier move.

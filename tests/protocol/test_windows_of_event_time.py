@@ -2,15 +2,17 @@
 
 import itertools
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from dualgap.errors import ConflictError
 from dualgap.protocol.import_decision import ImportRules, decide_import
 from dualgap.protocol.intervals import count_regular_rows, find_newest_interval
-from dualgap.protocol.records import FilePath, Partition
-from dualgap.protocol.windows import Window
+from dualgap.protocol.records import Dataset, FilePath, Partition
+from dualgap.protocol.windows import NO_WINDOW, Window
 from dualgap.rows.summary import RowSummary
+from dualgap.training.weighting import compute_weightings
 
 HOUR = 3600
 FILE_IDS = itertools.count()
@@ -154,3 +156,92 @@ def test_ages_count_from_late_rows_only_if_they_carry_the_weight(late_counts, ex
     counts = count_regular_rows(files, None, HOUR)
     assert counts == sum((Counter(dict(file.interval_row_counts)) for file in files), Counter())
     assert find_newest_interval(counts, HOUR, half_life=12 * HOUR) == expected * HOUR
+
+
+def create_period(first, hours, row_count=1000):
+    return create_file(dict.fromkeys(range(first, first + hours), row_count))
+
+
+@pytest.mark.parametrize(
+    ("file_hours", "window_hours", "error_hours"),
+    [(24, 48, 8760), (24, 48, 240), (24, 24, 8760), (1, 2, 8760), (1, 2, 72), (1, 1, 8760)],
+)
+def test_full_file_with_a_wrong_date_moves_no_short_window(file_hours, window_hours, error_hours):
+    result = None
+    for index in range(6):
+        file = create_period(index * file_hours + error_hours * (index == 2), file_hours)
+        result = import_files(result, [file], window_hours)
+        assert result.added == (file,)
+    assert get_first_hour(result) == 6 * file_hours - window_hours
+
+
+def test_stored_file_with_a_wrong_date_does_not_move_the_window_in_a_quiet_hour():
+    result = import_files(None, create_hours(range(2)), 2)
+    result = import_files(result, create_hours([100]), 2)
+    for hour in range(2, 6):
+        result = import_files(result, create_hours([hour], 100), 2)
+        assert get_first_hour(result) == get_first_hour(import_files(result, [], 2)) == hour - 1
+
+
+def test_half_a_window_of_files_with_a_wrong_year_moves_nothing():
+    stored = import_files(None, create_hours(range(48)), 48)
+    result = import_files(stored, create_hours(range(8808, 8832)), 48)
+    assert not result.deleted
+    assert get_first_hour(import_files(result, create_hours(range(8832, 8856)), 48)) == 8808
+
+
+@pytest.mark.parametrize("current", [{24: 1000}, {24: 150}, {60: 1000}])
+@pytest.mark.parametrize("backlog_count", [10_000, 10**6])
+def test_current_rows_stay_beside_an_expired_backlog(current, backlog_count):
+    stored = import_files(None, create_hours(range(24)))
+    file = create_file({-24: backlog_count} | current)
+    result = import_files(stored, [file])
+    assert result.added == (file,)
+    assert file in import_files(result, create_hours([25])).partitions
+
+
+@pytest.mark.parametrize(("first", "hours", "row_count"), [(24, 24, 100), (38, 1, 400)])
+def test_quiet_period_is_accepted(first, hours, row_count):
+    stored = import_files(None, [create_period(0, 24)])
+    assert import_files(stored, [create_period(first, hours, row_count)]).added
+
+
+@pytest.mark.parametrize("current_count", [12, 1000])
+def test_days_of_sparse_rows_without_a_gap_move_nothing(current_count):
+    stored = import_files(None, create_hours(range(168)), 168)
+    file = create_file(dict.fromkeys(range(168, 248), 12) | {168: current_count})
+    result = import_files(stored, [file], 168)
+    assert get_first_hour(result) <= 1
+    assert get_first_hour(import_files(result, create_hours([168, 169]), 168)) == 2
+
+
+def test_burst_expires_on_time():
+    result = None
+    for hour in range(100):
+        result = import_files(result, create_hours([hour], 90_000 if hour == 10 else 1000), 26)
+        assert get_first_hour(result) == hour - 25
+
+
+def find_job_origin(files, window=NO_WINDOW):
+    dataset = Dataset(
+        SimpleNamespace(event_time=SimpleNamespace(resolution=HOUR)),
+        tuple(files),
+        min_interval=window.min_interval,
+        window_seconds=window.length,
+    )
+    weightings = compute_weightings(SimpleNamespace(half_life="6h"), {"clicks": dataset}, files)
+    return max(item.decay.newest_interval for item in weightings if item.decay) // HOUR
+
+
+@pytest.mark.parametrize(
+    ("first_hours", "first_count", "expected"),
+    [(24, 400, 9023), (12, 200, 9011), (24, 100, 23), (1, 1000, 23)],
+)
+def test_backfill_does_not_change_the_ages(first_hours, first_count, expected):
+    files = [create_period(9000, first_hours, first_count), create_period(0, 24)]
+    assert find_job_origin(files) == expected
+
+
+def test_ages_do_not_count_from_a_wrong_year_that_the_window_ignores():
+    result = import_files(None, [create_period(first, 24) for first in (0, 24, 8808)], 48)
+    assert find_job_origin(result.partitions, result.window) == 47

@@ -8,6 +8,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate, pairwise
+from statistics import median_low
 
 from dualgap.protocol.records import Partition
 
@@ -19,6 +20,18 @@ MAX_LOSS_RATIO = 8
 MAX_TOTAL_LOSS_RATIO, MIN_KEPT_FRACTION = 2, 1 / 3
 # The rows of this many half-lives have 94% of a job's weight.
 WEIGHTED_HALF_LIFE_COUNT = 4
+# A longer gap is more often a wrong date than an outage.
+MAX_OUTAGE_SECONDS = 60 * 86_400
+# These lower the ratio of a window for such a gap, and for one that only one file follows.
+LONG_GAP_FACTOR, SINGLE_FILE_FACTOR = 1 / 2, 1 / 4
+# The row counts of logs vary with this period.
+DAY_SECONDS = 86_400
+
+
+def compute_weighted_median(sizes: Iterable[int]) -> int:
+    """Return the size of the group that has the median row, or 0 if there are no groups."""
+    ordered = sorted(sizes) or [0]
+    return ordered[bisect_left(list(accumulate(ordered)), sum(ordered) / 2)]
 
 
 class IntervalIndex:
@@ -27,9 +40,7 @@ class IntervalIndex:
     def __init__(self, counts: Mapping[int, int]) -> None:
         self._starts = sorted(counts)
         self._totals = [0, *accumulate(counts[start] for start in self._starts)]
-        sizes = sorted(counts.values()) or [0]
-        median_size = sizes[bisect_left(list(accumulate(sizes)), self._totals[-1] / 2)]
-        min_count = MIN_POPULATED_ROW_FRACTION * median_size
+        min_count = MIN_POPULATED_ROW_FRACTION * compute_weighted_median(counts.values())
         self.populated = [start for start in self._starts if counts[start] >= min_count]
 
     def count_rows(self, after: int, last: int | None = None) -> int:
@@ -89,12 +100,17 @@ def count_regular_rows(
 
 
 def find_newest_interval(
-    counts: Mapping[int, int], resolution: int, window: int = 0, half_life: int = 0
+    counts: Mapping[int, int],
+    resolution: int,
+    window: int = 0,
+    half_life: int = 0,
+    single_file_gap: range | None = None,
 ) -> int | None:
     """Return the interval from which ages count, or None if counts is empty.
 
     counts are those of count_regular_rows. Either window or half_life, in seconds, tells how many
-    rows a later interval would discard.
+    rows a later interval would discard. single_file_gap is given if they would be deleted, which
+    needs more evidence at a gap of the whole window, unless later rows fill the window on that day.
     """
     index = IntervalIndex(counts)
     span = window or WEIGHTED_HALF_LIFE_COUNT * half_life
@@ -104,7 +120,66 @@ def find_newest_interval(
         if not window:
             kept_count = row_count * 2 ** (-seconds / half_life)
         is_total_loss = kept_count < MIN_KEPT_FRACTION * row_count
-        max_ratio = MAX_TOTAL_LOSS_RATIO if is_total_loss else MAX_LOSS_RATIO
+        max_ratio: float = MAX_TOTAL_LOSS_RATIO if is_total_loss else MAX_LOSS_RATIO
+        is_catch_up = seconds < DAY_SECONDS and index.populated[-1] - previous >= seconds + window
+        if single_file_gap is not None and seconds >= window and not is_catch_up:
+            max_ratio *= SINGLE_FILE_FACTOR if previous in single_file_gap else 1
+            max_ratio *= LONG_GAP_FACTOR if seconds > MAX_OUTAGE_SECONDS else 1
         if row_count - kept_count > max_ratio * later_count:
             return previous
     return max(index.populated, default=None)
+
+
+def find_single_file_gap(partitions: Iterable[Partition], resolution: int) -> range:
+    """Return the times between the last partition and the regular rows of all others."""
+    periods = sorted(
+        (find_last_regular_interval(part, resolution), part.interval_row_counts[0][0])
+        for part in partitions
+        if part.interval_row_counts
+    )
+    return range(periods[-2][0], periods[-1][1]) if len(periods) > 1 else range(0)
+
+
+def find_sparse_tail(counts: Mapping[int, int], newest: int, resolution: int, window: int) -> int:
+    """Return the interval before a run of sparse ones that ends at newest, or else newest.
+
+    Such a run acts as a gap if it is longer than a day, and so is no night or holiday, and if it
+    would discard over MAX_LOSS_RATIO rows for each of its own.
+    """
+    index = IntervalIndex(counts)
+    ratios = {
+        previous: index.count_rows(previous - window, min(previous, newest - resolution - window))
+        / index.count_rows(previous)
+        for previous in index.populated
+        if newest - previous > DAY_SECONDS
+    }
+    previous = max(ratios, key=ratios.__getitem__, default=newest)
+    if ratios.get(previous, 0) <= MAX_LOSS_RATIO:
+        return newest
+    # A burst that expires also has a high ratio, but the later intervals have the usual size.
+    earlier = [counts[start] for start in index.populated if 0 <= previous - start < window]
+    later = [counts[start] for start in index.populated if previous < start <= newest]
+    is_sparse = len(earlier) > 1 and median_low(earlier) > MAX_LOSS_RATIO * median_low(later)
+    return previous if is_sparse else newest
+
+
+def find_origin_of_ages(counts: Mapping[int, int], resolution: int, half_life: int) -> int | None:
+    """Like find_newest_interval for counts in the order of import, which identifies a backfill.
+
+    The first file may have wrong times instead. So the rows from its first interval on must cover
+    half of a day or of the weighted time, and have an eighth of the backfill's rows per interval.
+    """
+    if (newest := find_newest_interval(counts, resolution, half_life=half_life)) is None:
+        return None
+    if newest >= (first := next(iter(counts))):
+        return newest
+    later = {start: count for start, count in counts.items() if start >= first}
+    last = find_newest_interval(later, resolution, half_life=half_life) or first
+    seconds = last + resolution - first
+    is_backfill = (
+        last > first
+        and 2 * seconds >= min(DAY_SECONDS, WEIGHTED_HALF_LIFE_COUNT * half_life)
+        and IntervalIndex(counts).count_rows(newest - seconds, newest)
+        <= MAX_LOSS_RATIO * sum(later.values())
+    )
+    return last if is_backfill else newest

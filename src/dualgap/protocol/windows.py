@@ -1,15 +1,21 @@
 """Decides where the window of a dataset is after an import, and which partitions it retains."""
 
 from collections.abc import Collection, Iterable
+from itertools import pairwise
 from typing import NamedTuple
 
 from dualgap.errors import ConflictError
 from dualgap.protocol.intervals import (
+    DAY_SECONDS,
     MAX_LOSS_RATIO,
     IntervalIndex,
+    compute_weighted_median,
+    count_interval_rows,
     count_regular_rows,
     find_last_regular_interval,
     find_newest_interval,
+    find_single_file_gap,
+    find_sparse_tail,
 )
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.schema.durations import format_interval
@@ -29,28 +35,45 @@ class Window(NamedTuple):
 
     def find_newest_interval(self, partitions: Collection[Partition]) -> int | None:
         counts = count_regular_rows(partitions, self.min_interval, self.resolution)
-        return find_newest_interval(counts, self.resolution, self.length or DEFAULT_WINDOW_SECONDS)
+        if not self.length:
+            return find_newest_interval(counts, self.resolution, DEFAULT_WINDOW_SECONDS)
+        gap = find_single_file_gap(partitions, self.resolution)
+        newest = find_newest_interval(counts, self.resolution, self.length, single_file_gap=gap)
+        if newest is None:
+            return None
+        return find_sparse_tail(counts, newest, self.resolution, self.length)
 
     def select_expired(
         self, partitions: Collection[Partition], candidates: Iterable[Partition]
     ) -> frozenset[str]:
         """Return the identities of the candidates whose regular rows have expired.
 
-        Stray rows retain one only while they lie between min_interval and the newest interval of
-        partitions.
+        Stray rows retain one while they are current, which is from min_interval to the interval
+        after the newest one of partitions. Beside a large backlog, a file's ordinary rows are stray
+        too, so they are also compared with the row count of a usual file.
         """
         if (start := self.min_interval) is None:
             return frozenset()
-        newest = self.find_newest_interval(partitions) or start
+        current = range(
+            start, (self.find_newest_interval(partitions) or start) + self.resolution + 1
+        )
+        usual_count = compute_weighted_median(
+            count_regular_rows([part], start, self.resolution).total() for part in partitions
+        )
+
+        def is_retained(part: Partition) -> bool:
+            if find_last_regular_interval(part, self.resolution) >= start:
+                return True
+            counts = count_interval_rows([part], start)
+            current_count = sum(count for item, count in counts.items() if item in current)
+            return max(2 * counts.total(), MAX_LOSS_RATIO * current_count) > usual_count or any(
+                item in current for item in list_retaining_intervals(part, self.resolution)
+            )
+
         return frozenset(
             part.identity
             for part in candidates
-            if part.interval_row_counts
-            and find_last_regular_interval(part, self.resolution) < start
-            and not any(
-                start <= interval <= newest
-                for interval in list_retaining_intervals(part, self.resolution)
-            )
+            if part.interval_row_counts and not is_retained(part)
         )
 
 
@@ -79,6 +102,7 @@ def move_window(
 ) -> Window:
     """Return the window of a dataset that would have partitions, or raise ConflictError."""
     window = window._replace(length=length)
+    partitions = _omit_waiting_partitions(window, length, partitions, stored_identities)
     if (newest := window.find_newest_interval(partitions)) is None:
         window = window._replace(min_interval=None)
         if (newest := window.find_newest_interval(partitions)) is None:
@@ -86,6 +110,41 @@ def move_window(
     _refuse_wrong_times(window, length, newest, partitions, stored_identities)
     earlier_count = (length - 1) // window.resolution
     return window._replace(min_interval=newest - earlier_count * window.resolution)
+
+
+def _omit_waiting_partitions(
+    window: Window,
+    length: int,
+    partitions: Collection[Partition],
+    stored_identities: Collection[str],
+) -> Collection[Partition]:
+    """Only a new file after a gap of the whole window can move the window across it.
+
+    Otherwise a stored file with a wrong date would do so as soon as the logs are quiet.
+    """
+    if window.min_interval is None:
+        return partitions
+    added = (part for part in partitions if part.identity not in stored_identities)
+    last_added = max(count_regular_rows(added, None, window.resolution), default=0)
+    counts = count_regular_rows(partitions, window.min_interval, window.resolution)
+    for previous, start in pairwise(sorted(counts)):
+        if previous >= last_added and start - previous > length:
+            return [
+                part
+                for part in partitions
+                if part.interval_row_counts and part.interval_row_counts[0][0] < start
+            ]
+    return partitions
+
+
+def _compute_file_period(partitions: Iterable[Partition], newest: int, resolution: int) -> int:
+    """Return the seconds that a file with the interval newest covers, which is at most a day."""
+    period = resolution
+    for part in partitions:
+        if newest in (counts := dict(part.interval_row_counts)):
+            first = IntervalIndex(counts).populated[0]
+            period = max(period, min(DAY_SECONDS, newest + resolution - first))
+    return period
 
 
 def _refuse_wrong_times(
@@ -97,7 +156,7 @@ def _refuse_wrong_times(
 ) -> None:
     """Refuse new files that would expire most rows, and have far fewer than the logs usually do.
 
-    One interval may always expire, so that a quiet one follows a busy one in any window.
+    The period of one file may always expire, so that a quiet one follows a busy one in any window.
     """
     resolution = window.resolution
     counts = count_regular_rows(partitions, window.min_interval, resolution)
@@ -106,18 +165,18 @@ def _refuse_wrong_times(
     stored = [part for part in partitions if part.identity in stored_identities]
     previous = min(newest, window.find_newest_interval(stored) or newest)
     row_count = index.count_rows(previous - length, previous)
-    lost_count = row_count - index.count_rows(last - resolution - length, previous)
+    period = _compute_file_period(stored, previous, resolution)
+    lost_count = row_count - index.count_rows(last - period - length, previous)
     later_count = index.count_rows(previous)
     if 2 * lost_count <= row_count or (
         newest == last and lost_count <= MAX_LOSS_RATIO * later_count
     ):
         return
     sizes = sorted(counts[item] for item in index.populated if 0 <= previous - item < length)
-    if (
-        2 * max(counts[item] for item in index.populated if item > previous)
-        > sizes[len(sizes) // 4]
-    ):
-        return  # The logs may have resumed after a pause.
+    # If the window waits, nothing is lost, and the logs may resume in their quietest interval.
+    min_count = sizes[0] / 3 if newest == previous else sizes[len(sizes) // 4] / 2
+    if max(counts[item] for item in index.populated if item > previous) > min_count:
+        return
     for part in (part for part in partitions if part.identity not in stored_identities):
         if last in count_regular_rows([part], last, resolution):
             raise ConflictError(

@@ -2,11 +2,16 @@
 
 import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.duplicates import get_rows_key
-from dualgap.protocol.intervals import count_regular_rows, find_newest_interval
+from dualgap.protocol.intervals import (
+    MAX_OUTAGE_SECONDS,
+    count_regular_rows,
+    find_newest_interval,
+    find_origin_of_ages,
+)
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.protocol.windows import get_window
 from dualgap.rows.decay import MIN_EXPONENT, NO_MIN_INTERVAL, Decay
@@ -45,7 +50,7 @@ def compute_weightings(
         for partition, start in zip(partitions, starts, strict=True):
             counts.update(count_regular_rows([partition], start, resolution))
         half_life = parse_duration("half_life", options.half_life)
-        newest = find_newest_interval(counts, resolution, half_life=half_life)
+        newest = _find_job_origin(counts, datasets.values(), resolution, half_life)
         decay = Decay(half_life=half_life, newest_interval=newest or 0)
     elif options.half_life:
         exponents = (-ages[partition.identity] / options.half_life for partition in partitions)
@@ -54,6 +59,18 @@ def compute_weightings(
         _simplify_weighting(Weighting(scale, decay._replace(min_interval=start)), partition)
         for partition, scale, start in zip(partitions, scales, starts, strict=True)
     ]
+
+
+def _find_job_origin(
+    counts: Mapping[int, int], datasets: Collection[Dataset], resolution: int, half_life: int
+) -> int | None:
+    """A window has no backfill, but may retain a file with a wrong date that it does not follow."""
+    if any(dataset.min_interval is None for dataset in datasets):
+        return find_origin_of_ages(counts, resolution, half_life)
+    ends = (get_window(item).find_newest_interval(item.partitions) or 0 for item in datasets)
+    limit = max(ends) + MAX_OUTAGE_SECONDS
+    current = {start: count for start, count in counts.items() if start <= limit}
+    return find_newest_interval(current or counts, resolution, half_life=half_life)
 
 
 def _simplify_weighting(weighting: Weighting, partition: Partition) -> Weighting:
