@@ -60,7 +60,7 @@ Two shared file systems with one key, whose recorded workers have left or were m
 
 The decision about 1,600 files on 400 workers took 31, 27 and 27 ms of CPU time instead of 24, 23 and 17. By calculation, a worker's path is 23 bytes larger, or 34 if it is shared. Separate copies of one file name all their workers, also beyond 8.
 
-A former path is hashed in each import that lists only the copy. Without event times, a link that leads to a new file needs `--append` or `--overwrite`, like any reused name.
+A former path is hashed in each import that lists only the copy. [Links and copies](links-and-copies.md) has the later rules for a name that proves no correction.
 The first `--replace` or `--overwrite` after a column was added parses the listed files again, and their duals start from zero.
 
 ## Changed tests

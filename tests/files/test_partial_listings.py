@@ -4,9 +4,16 @@ import json
 
 import pytest
 
+from dualgap.protocol.file_paths import find_relative_name
 from tests.files.object_stores import bucket as bucket
 from tests.files.object_stores import run_on_cluster as run_on_cluster
 from tests.ingest.support import format_rows
+
+
+@pytest.mark.parametrize("named_path", ["s3://logs/", "s3://logs"])
+def test_object_is_inside_the_root_of_its_bucket(named_path):
+    assert find_relative_name("s3://logs/day/hour", {named_path}).lstrip("/") == "day/hour"
+    assert find_relative_name("s3://logs-2/hour", {named_path}) is None
 
 
 @pytest.mark.parametrize("options", ["", "--on-workers --missing delete"])

@@ -153,6 +153,14 @@ def list_refusal_causes(before, command, listing):
             for stored in unlisted
             if (stored.all_locations - stored.last_locations) & listing.keys()
         ]
+        # The partition has an unlisted copy under another path, as if it had been archived.
+        causes += [
+            "archived copy"
+            for stored in unlisted
+            if stored.all_locations & listing.keys()
+            and len({path for _, path in stored.all_locations}) > 1
+            and stored.all_locations - listing.keys()
+        ]
     if command.replace and command.on_workers and not command.missing:
         inside = (item for item in unlisted if any(map(command.has_location, item.all_locations)))
         causes += ["missing" for stored in inside if stored not in rewritten]

@@ -1,5 +1,6 @@
 """Finds the partitions that a path names. Partition.paths is the only record of that."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from posixpath import dirname, isabs
@@ -11,6 +12,9 @@ from dualgap.protocol.intervals import count_interval_rows
 from dualgap.protocol.records import FilePath, Partition
 
 DirectoryMatch = Literal["same", "probable", "unknown", "different"]
+# A listed file has only an alias of a partition, one of its resolved paths while another is
+# unlisted, or one while all are listed.
+Reference = Literal["link", "copy", "file"]
 
 
 def list_names(path: FilePath) -> list[str]:
@@ -26,7 +30,7 @@ def list_owned_names(partition: Partition) -> list[str]:
 def find_relative_name(name: str, named_paths: Collection[str]) -> str | None:
     """Return the part of name below the nearest of named_paths, or None if it is outside them."""
     parent = name
-    while parent not in named_paths:
+    while not (parent in named_paths or f"{parent}/" in named_paths):  # As in "s3://bucket/".
         if parent == (parent := dirname(parent)):
             return name if "." in named_paths else None
     return name.removeprefix(parent)
@@ -49,12 +53,16 @@ def release_name(path: FilePath, name: str) -> FilePath:
 
 
 def match_selector(partitions: Iterable[Partition], *selectors: str) -> list[Partition]:
-    """Return those whose identity, name, path or WORKER:PATH is one of selectors."""
+    """Return those whose identity, path or WORKER:PATH is one of selectors.
+
+    Partition.name can be a former path, so it counts only if the partition has no current one.
+    """
 
     def list_selectors(partition: Partition) -> Iterator[str]:
         yield partition.identity
-        yield partition.name
-        yield from (f"{node}:{partition.name}" for node in partition.workers or ())
+        if not list_owned_names(partition):
+            yield partition.name
+            yield from (f"{node}:{partition.name}" for node in partition.workers or ())
         for path in (path for path in partition.paths if not path.is_reused):
             for name in (path.resolved, *path.aliases):
                 yield name
@@ -121,33 +129,57 @@ class PathIndex:
         self._directories = WorkerDirectories(directory_keys)
 
     def find_files(self, partition: Partition) -> list[Partition]:
-        """Return the listed files that have a path of partition.
+        """Return the listed files that are other versions of the file of partition.
 
-        A symbolic link such as `latest` does not count if it now leads to other times.
+        A name does not prove that if it is a retargeted symbolic link, or if the partition has an
+        unlisted copy. The file must then have the same events, or no rows.
         """
         return [
             file
-            for path in partition.paths
-            if not path.is_reused
-            for name in list_names(path)
-            for file in self._find_at(path, name)
-            if name == path.resolved or _has_similar_times(partition, file)
+            for file, reference in self._list_references(partition)
+            if reference == "file"
+            or (reference == "copy" and not file.summary.row_count)
+            or (
+                _has_similar_times(partition, file)
+                and (not file.summary.row_count or _has_similar_features(partition, file))
+            )
         ]
 
-    def find_ambiguous_files(self, partition: Partition) -> list[Partition]:
+    def find_ambiguous_files(self, partition: Partition, is_overwrite: bool) -> list[Partition]:
         """Return those that may correct partition, or may just follow it under one of its names.
 
-        They are behind such a link, or have similar times and a path from before a rotation.
+        Behind a link or beside a copy, they have either similar times or similar features. Under a
+        path from before a rotation, they have similar times. Without --overwrite, only a file that
+        was rewritten beside a copy is ambiguous, and the others are new.
         """
-        if all(path.is_reused for path in partition.paths):
-            return []
-        return [
+        files = [
+            file
+            for file, reference in self._list_references(partition)
+            if reference == "copy" or (reference == "link" and is_overwrite)
+            if _has_similar_times(partition, file) != _has_similar_features(partition, file)
+        ]
+        if not (is_overwrite and list_owned_names(partition)):
+            return files
+        return files + [
             file
             for path in partition.paths
+            if path.is_reused
             for name in list_names(path)
             for file in self._find_at(path, name)
-            if path.is_reused == _has_similar_times(partition, file)
+            if _has_similar_times(partition, file)
         ]
+
+    def is_rotation(self, partition: Partition, file: Partition, source: Partition) -> bool:
+        """Whether a rotation has moved file, which has the rows of source, over partition's.
+
+        A correction that was imported under a temporary name has the times of partition, and no
+        other file takes that name.
+        """
+        if not _has_similar_times(partition, file):
+            return True
+        return not _has_similar_features(partition, file) and any(
+            other.identity != file.identity for other in self.list_files(source)
+        )
 
     def find_undecidable_files(self, partition: Partition, is_overwrite: bool) -> list[Partition]:
         """Return the files with a name and similar times of partition, in an unknown directory.
@@ -181,9 +213,22 @@ class PathIndex:
         return replace(partition, paths=tuple(paths))
 
     def list_files(self, partition: Partition) -> list[Partition]:
-        """Return the files at all names of partition, whatever their times are."""
-        paths = (path for path in partition.paths if not path.is_reused)
-        return [x for path in paths for name in list_names(path) for x in self._find_at(path, name)]
+        """Return the files at all names of partition, whatever their rows are."""
+        return [file for file, _ in self._list_references(partition)]
+
+    def _list_references(self, partition: Partition) -> Iterator[tuple[Partition, Reference]]:
+        matches = [
+            (path, name, file)
+            for path in partition.paths
+            if not path.is_reused
+            for name in list_names(path)
+            for file in self._find_at(path, name)
+        ]
+        listed = {name for path, name, _ in matches if name == path.resolved}
+        has_copy = any(not (x.is_reused or x.resolved in listed) for x in partition.paths)
+        files = {file.identity for path, name, file in matches if name == path.resolved}
+        for _, _, file in matches:
+            yield file, "link" if file.identity not in files else "copy" if has_copy else "file"
 
     def _find_at(
         self, path: FilePath, name: str, expected: DirectoryMatch = "same"
@@ -218,3 +263,22 @@ def _has_similar_times(partition: Partition, file: Partition) -> bool:
     """Whether most rows of the smaller one share an interval with the other, or there are none."""
     first, second = (count_interval_rows([item], None) for item in (partition, file))
     return not first or 2 * (first & second).total() > min(first.total(), second.total())
+
+
+def _has_similar_features(partition: Partition, file: Partition) -> bool:
+    """Whether file has the features of all rows of partition, or most of its feature anchors.
+
+    Successive aggregated tables have equal features too, but other weights.
+    """
+    first, second = partition.row_identity, file.row_identity
+    if not (first and second and first.head_digests):
+        return False
+    weights = (item.summary.weight_sum / item.summary.row_count for item in (partition, file))
+    anchors, other_anchors = (
+        set(memoryview(keys.feature_anchors if keys else b"").cast("Q"))
+        for keys in (first.overlap_keys, second.overlap_keys)
+    )
+    return math.isclose(*weights) and (
+        first.feature_digest == second.feature_digest
+        or 2 * len(anchors & other_anchors) > len(anchors)
+    )

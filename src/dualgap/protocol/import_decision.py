@@ -135,8 +135,21 @@ def decide_import(
     continued = set(successors.values())
     kept: dict[str, Partition] = {}
     emptied, omitted = [], []
+    sources = {successors[part.identity]: part for part in earlier if part.identity in successors}
+
+    def list_corrections(part: Partition) -> list[Partition]:
+        """A truncated file corrects part under any name, and a rotated one under none."""
+        versions = path_index.find_files(part)
+        return [
+            file
+            for file in path_index.list_files(part)
+            if file in versions or relations.find_superset(file, [part.identity])
+            if not (key := relations.find_superset(file, continued))
+            or not path_index.is_rotation(part, file, sources[key])
+        ]
+
     for part in (part for part in earlier if part.identity not in successors):
-        found = path_index.find_files(part)
+        found = list_corrections(part) if rules.overwrite else path_index.find_files(part)
         rewritten = [file for file in found if file.summary.row_count]
         is_protected = rules.replace and rules.missing != "delete" and is_inside(part, named_paths)
         if rules.overwrite and rewritten:
@@ -160,10 +173,11 @@ def decide_import(
         for file in path_index.find_files(part) if not (rules.replace or rules.append) else ():
             if relations.find_superset(file, new):
                 raise ConflictError(_describe_rewrite(file, part))
-        for file in path_index.find_ambiguous_files(part) if rules.overwrite else ():
-            if relations.find_superset(file, unplaced):
-                raise ConflictError(_describe_ambiguity(file, part))
         if rules.overwrite or not (rules.replace or rules.append):
+            for file in path_index.find_ambiguous_files(part, rules.overwrite):
+                if relations.find_superset(file, unplaced):
+                    is_plain_refused = file in path_index.find_ambiguous_files(part, False)
+                    raise ConflictError(_describe_ambiguity(file, part, is_plain_refused))
             for file in path_index.find_undecidable_files(part, rules.overwrite):
                 if relations.find_superset(file, unplaced):
                     raise ConflictError(_describe_unknown_directory(file, part))
@@ -329,16 +343,18 @@ def _describe_reordered_copy(overlap: Overlap, added: Collection[str]) -> str:
 def _describe_rewrite(file: Partition, partition: Partition) -> str:
     return (
         f"{file.name}: partition {partition.name!r} was imported from this path with other rows "
-        "or other read options; pass --overwrite to replace that partition, or --append if the "
-        "file's rows are new"
+        "or other read options; pass --overwrite only if the file corrects that partition, whose "
+        f"{partition.summary.row_count} rows it deletes, or --append if the file's rows are new"
     )
 
 
-def _describe_ambiguity(file: Partition, partition: Partition) -> str:
+def _describe_ambiguity(file: Partition, partition: Partition, needs_append: bool) -> str:
+    remedy = "pass --append without --overwrite" if needs_append else "omit --overwrite"
     return (
         f"{file.name}: partition {partition.name!r} was imported from this path, but also has "
-        "another, so this file may correct it or have new rows. For a correction, first run "
-        f"`dualgap dataset delete --partition {partition.identity}`; otherwise omit --overwrite"
+        f"another, so this file may correct it or have new rows. For new rows, {remedy}. Only if "
+        f"the file supersedes all {partition.summary.row_count} rows of that partition, first run "
+        f"`dualgap dataset delete --partition {partition.identity}`"
     )
 
 

@@ -272,16 +272,28 @@ def test_file_that_has_expired_content_again_replaces_its_partition(
 
 
 def test_link_that_leads_on_to_other_times_overwrites_nothing(shared_client, unique_name, tmp_path):
-    def import_link(hour, **rules):
+    def import_link(hour, table=None, **rules):
         link.unlink(missing_ok=True)
-        link.symlink_to(write_table(tmp_path / f"{hour}.csv", create_hour(hour)))
+        link.symlink_to(write_table(tmp_path / f"{hour}.csv", table or create_hour(hour)))
         return shared_client.import_files(unique_name, link, OPTIONS, **rules)
 
     link = tmp_path / "latest.csv"
     import_link(0)
     with pytest.raises(ConflictError, match="may correct it or have new rows"):
-        import_link(1, overwrite=True)
-    assert [len(import_link(hour).partitions) for hour in (1, 2)] == [2, 3]
+        import_link(1, create_hour(0).set_column(1, "ts", create_hour(1)["ts"]), overwrite=True)
+    assert len(import_link(1, overwrite=True).partitions) == 2
+    assert len(import_link(2).partitions) == 3
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_next_hour_under_the_path_of_an_archived_file_is_new(
+    shared_client, unique_name, tmp_path, overwrite
+):
+    for hour in range(3):
+        for name in "current.csv", f"archive-{hour}.csv":
+            path = write_table(tmp_path / name, create_hour(hour))
+            result = shared_client.import_files(unique_name, path, OPTIONS, overwrite=overwrite)
+            assert len(result.partitions) == hour + 1
 
 
 def test_replacement_without_most_late_files_reads_the_expired_ones_again(

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
-from dualgap.errors import ConflictError
-from tests.ingest.support import write_rows
+from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
+from tests.ingest.support import format_rows, write_content, write_rows
 
 
 class Logs:
@@ -30,11 +30,17 @@ class Logs:
         result = self.client.delete_partitions(self.name, self.locate_path(path))
         return [part.summary.row_count for part in result.deleted]
 
-    def publish_rows(self, row_count):
-        write_rows(self / f"attempts/{row_count}/part", row_count)
+    def publish_rows(self, row_count, content=None):
+        write_content(self / f"attempts/{row_count}/part", content or format_rows(row_count))
         (self / "logs").mkdir(exist_ok=True)
         (self / "logs/hour").unlink(missing_ok=True)
         (self / "logs/hour").symlink_to(f"../attempts/{row_count}")
+
+
+def format_correction(row_count, removed_count=1):
+    """Return the rows of format_rows without the last ones, and with other labels."""
+    lines = format_rows(row_count).splitlines(keepends=True)[:-removed_count]
+    return b"".join(b"1" + line[1:] for line in lines)
 
 
 @pytest.fixture(params=[False, True], ids=["client", "workers"])
@@ -43,15 +49,51 @@ def logs(request, shared_client, shared_import_directory, unique_name):
 
 
 def test_file_keeps_its_path_after_a_copy_was_listed(logs):
-    write_rows(logs / "logs/a", 10)
+    write_rows(logs / "logs/a", 100)
     logs.import_path("logs")
     shutil.copytree(logs / "logs", logs / "backup")
     for _ in range(2):
-        assert logs.import_path("backup") == [10]
-    write_rows(logs / "logs/a", 11)
-    with pytest.raises(ConflictError, match="--overwrite"):
+        assert logs.import_path("backup") == [100]
+    write_content(logs / "logs/a", format_correction(100))
+    with pytest.raises(ConflictError, match="pass --overwrite"):
         logs.import_path("logs")
-    assert logs.import_path("logs", overwrite=True) == [11]
+    assert logs.import_path("logs", overwrite=True) == [99]
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_unrelated_rows_beside_an_archived_copy_are_ambiguous(logs, overwrite):
+    write_rows(logs / "logs/a", 10)
+    logs.import_path("logs")
+    shutil.copytree(logs / "logs", logs / "archive")
+    logs.import_path("archive")
+    write_rows(logs / "logs/a", 11)
+    with pytest.raises(ConflictError, match="For new rows, pass --append"):
+        logs.import_path("logs", overwrite=overwrite)
+    assert logs.import_path("logs", append=True) == [10, 11]
+
+
+def test_truncated_file_is_overwritten_beside_a_copy(logs):
+    write_rows(logs / "logs/a", 100)
+    shutil.copytree(logs / "logs", logs / "backup")
+    logs.import_path("")
+    write_content(logs / "logs/a", b"".join(format_rows(100).splitlines(keepends=True)[:20]))
+    assert logs.import_path("logs", overwrite=True) == [20]
+
+
+def test_numbered_rotation_overwrites_nothing(logs):
+    for row_count in range(10, 14):
+        if (logs / "log.0").exists():
+            (logs / "log.0").replace(logs / "log.1")
+        write_rows(logs / "log.0", row_count)
+        assert logs.import_path("", overwrite=True) == list(range(10, row_count + 1))
+
+
+def test_correction_that_was_imported_under_a_temporary_name_overwrites(logs):
+    write_rows(logs / "a", 10)
+    write_rows(logs / "a-corrected", 11)
+    logs.import_path("")
+    (logs / "a-corrected").replace(logs / "a")
+    assert logs.import_path("", overwrite=True) == [11]
 
 
 def test_moved_file_loses_its_path(logs):
@@ -80,18 +122,44 @@ def test_overwrite_is_refused_if_a_file_may_be_a_correction_or_a_successor(logs)
 
 @pytest.mark.parametrize("other_path", ["logs", "attempts", "backup"])
 def test_path_through_a_retargeted_link_is_overwritten(logs, other_path):
+    logs.publish_rows(100)
+    logs.import_path("logs")
+    write_rows(logs / "backup/copy", 100)
+    logs.import_path(other_path)
+    logs.publish_rows(99, format_correction(100))
+    with pytest.raises(ConflictError, match="pass --overwrite"):
+        logs.import_path("logs")
+    assert logs.import_path("logs", overwrite=True) == [99]
+    logs.publish_rows(120)
+    assert logs.import_path("logs", append=True) == [99, 120]
+    logs.publish_rows(119, format_correction(120))
+    assert logs.import_path("logs", overwrite=True) == [99, 119]
+
+
+@pytest.mark.parametrize("keeps_target", [False, True])
+def test_link_to_unrelated_rows_deletes_nothing(logs, keeps_target):
     logs.publish_rows(10)
     logs.import_path("logs")
-    write_rows(logs / "backup/copy", 10)
-    logs.import_path(other_path)
+    if not keeps_target:
+        shutil.rmtree(logs / "attempts")
     logs.publish_rows(11)
-    with pytest.raises(ConflictError, match="--overwrite"):
-        logs.import_path("logs")
-    assert logs.import_path("logs", overwrite=True) == [11]
-    logs.publish_rows(12)
-    assert logs.import_path("logs", append=True) == [11, 12]
-    logs.publish_rows(13)
-    assert logs.import_path("logs", overwrite=True) == [11, 13]
+    with pytest.raises(ConflictError, match="For new rows, omit --overwrite"):
+        logs.import_path("logs", overwrite=True)
+    assert logs.import_path("logs") == [10, 11]
+    assert logs.delete_path("logs/hour/part") == [11]
+    assert logs.delete_path("logs/hour/part") == []
+
+
+def test_deletion_does_not_follow_the_former_target_of_a_link(logs):
+    logs.publish_rows(10)
+    logs.import_path("logs")
+    logs.publish_rows(11)
+    if not logs.on_workers:
+        with pytest.raises(InvalidInputError, match="now leads to"):
+            logs.delete_path("logs/hour/part")
+    assert logs.import_path("attempts") == [10, 11]
+    with pytest.raises(NotFoundError):
+        logs.delete_path("logs/hour/part")
 
 
 def test_deletion_after_a_rotation_takes_the_current_path(logs):

@@ -10,7 +10,7 @@ from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.files.locations import sort_naturally
 from dualgap.protocol.api import DeleteDataset, ListRowHolders
-from dualgap.protocol.file_paths import match_selector
+from dualgap.protocol.file_paths import list_owned_names, match_selector
 from dualgap.protocol.records import Dataset, Partition, Version
 from dualgap.protocol.source_keys import compute_deleted_keys
 
@@ -99,11 +99,33 @@ def select_partitions(dataset: Dataset, selector: str) -> list[Partition]:
             f"--partition {selector!r} matches {len(matches)} partitions; "
             "pass an identity from `dualgap dataset show`"
         )
+    for part in matches if is_path else ():
+        _require_link_target(selector, part)
     return matches
 
 
+def _require_link_target(selector: str, partition: Partition) -> None:
+    """A symbolic link of the client may have been retargeted since the last import."""
+    target = os.path.realpath(selector)
+    paths = [path for path in partition.paths if path.workers is None and not path.is_reused]
+    is_link = any(os.path.abspath(selector) in path.aliases for path in paths)
+    if is_link and os.path.exists(target) and all(path.resolved != target for path in paths):
+        raise InvalidInputError(
+            f"--partition {selector!r} now leads to {target}, but partition {partition.identity} "
+            f"was imported from {paths[0].resolved}; pass one of those paths, or that identity"
+        )
+
+
 def _match_file_name(partitions: Sequence[Partition], file_name: str) -> list[Partition]:
-    return [part for part in partitions if PurePath(part.name).name == file_name]
+    """The whole Partition.name matches too, unless an import has found other rows under it."""
+
+    def list_file_names(partition: Partition) -> list[str]:
+        reused = {path.resolved for path in partition.paths if path.is_reused}
+        if partition.name in reused and list_owned_names(partition):
+            return [PurePath(name).name for name in list_owned_names(partition)]
+        return [partition.name, PurePath(partition.name).name]
+
+    return [part for part in partitions if file_name in list_file_names(part)]
 
 
 def _require_known_order(partitions: Sequence[Partition], keep_last: int) -> None:

@@ -92,7 +92,7 @@ class UnlistedPaths:
         for part, before in relisted:
             paths = tuple(dict.fromkeys([*part.paths, *list_former_paths(before)]))
             current = {x for p in paths if not p.is_reused for x in (p.resolved, *p.aliases)}
-            has_moved = not current.issuperset(path.resolved for path in before.paths)
+            has_moved = not current.issuperset(x for p in before.paths for x in list_names(p))
             name = file_names[paths[0]] if has_moved and part.name not in current else part.name
             updated[part.identity] = replace(part, name=name, paths=paths)
         return dataclasses.replace(
