@@ -17,6 +17,21 @@ so those stay as well. One case remains: a hidden backup that overlapped with a 
 | Delete incomplete backups below the newest, as before | Rejected: such a backup may complete at that moment, or its marker may be unlisted. A killed backup's files now stay for up to N runs |
 | Ignore a corrupt manifest among the retained ones | Rejected: a wrong reply looks the same. It retains the files with ids up to its own, for up to N runs |
 
+## Histories
+
+A copy of a cluster and a cluster whose directories were put back look alike: the same cluster id, another store id, and a lower sequence number.
+So both are accepted, a pruning counts and deletes only the newest backup's history, and `restore` does not choose between histories.
+
+| Option | Verdict |
+|---|---|
+| Refuse another store id | Built first. It stopped scheduled backups after documented procedures, and a copy that wrote first locked the original out |
+| Restore the newest backup by default | Silently takes a test system's state |
+| Restore the highest sequence number by default | Silently takes the abandoned state after a rollback, and a busy copy overtakes the original |
+| Compare paths or addresses | Rejected on paper: a copy in another container has the same ones |
+| Keep the backups of 0.4.0, and those of a restored predecessor | Rejected on paper: after every upgrade or restore, no pruning would erase their rows, and `restore` would need an id |
+
+A pruning takes its history from the newest backup, since `--prune-only` has no cluster. If another history completes a backup between a command's backup and its pruning, N applies to that one.
+
 ## Order
 
 The manifest has the root's sequence number. After writing it, a backup lists the manifests and reads those that it had not seen before its snapshot. If their ids contradict their

@@ -6,10 +6,14 @@
 
 **Cause.** A location was bound only to the cluster id, which a copy keeps.
 
-**Fix.** The manifest also has the store id, by which nodes and clients already tell a copy. It is checked before the copying and again before the marker.
-Comparing states would not do: a copy made after the last backup continues that backup just like the original.
+**Fix.** The manifest also has the store id, by which nodes and clients already tell a copy, and the id of the last restored backup. A pruning stays within one
+[history](../backup-retention.md#histories), and `restore` requires `--backup` if there are several. A test system that was restored from an older backup, which a second
+model tester showed to prune the original's later ones, is another history too.
 
-**Tests.** `test_copy_of_the_cluster_cannot_use_its_location` and `test_only_one_of_two_clusters_completes_a_first_backup`.
+**Tests.** `test_each_store_of_a_cluster_prunes_only_its_own_backups`, `test_restored_cluster_prunes_a_predecessor_only_without_later_backups`,
+`test_restore_requires_an_id_after_a_rollback_to_an_older_backup` and `test_only_one_of_two_clusters_completes_a_first_backup`.
 
-**Cost.** A cluster whose SQLite file or etcd members have moved looks the same, and needs a new URI. Backups of 0.4.0 have no store id, so the first later backup binds the location.
-A cluster that was restored from a location may still continue it, also if its predecessor runs; the predecessor is then refused.
+**Failed attempt.** Refusing a copy [stopped legitimate backups](bug-replaced-store-stops-backups.md).
+
+**Open.** A copy prunes the backups of 0.4.0, which have no store id, and a cluster that was restored from the newest backup prunes that one and earlier ones.
+The location has the same contents as after an upgrade or a replacement, so no rule can tell them apart: `test_copy_retains_the_backup_that_it_appears_to_continue`.

@@ -14,7 +14,7 @@ from dualgap.transport.calls import Request
 class Snapshot(msgspec.Struct, frozen=True):
     """root is the encoded result of remove_cluster_state, and blobs are all that it references.
 
-    restored_cluster_id is that of the backup that was last restored into this cluster, or empty.
+    restored_cluster_id and restored_backup_id are those of the last restored backup, or empty.
     store_id distinguishes the cluster from a copy, and sequence is that of the committed root.
     """
 
@@ -25,6 +25,7 @@ class Snapshot(msgspec.Struct, frozen=True):
     blobs: list[Digest]
     store_id: str
     sequence: int
+    restored_backup_id: str
 
 
 class TakeSnapshot(Request[Snapshot], frozen=True):

@@ -24,9 +24,10 @@ def encode_blobs(text):
     return {compute_digest(item.encode() * 8): item.encode() * 8 for item in text}
 
 
-def take_snapshot(text, cluster_ids=("a", ""), store_id="store", sequence=None):
+def take_snapshot(text, cluster_ids=("a", ""), store_id="store", sequence=None, restored_id=""):
     root, blobs = encode_record(Root()), list(encode_blobs(text))
-    return Snapshot(*cluster_ids, 0.0, root, blobs, store_id, sequence or next(_SEQUENCES))
+    sequence = sequence or next(_SEQUENCES)
+    return Snapshot(*cluster_ids, 0.0, root, blobs, store_id, sequence, restored_id)
 
 
 def copy_blobs(store, backup_id, snapshot, text, is_full=False):

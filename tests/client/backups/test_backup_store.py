@@ -75,8 +75,7 @@ def test_location_belongs_to_one_cluster_and_its_restored_successor(store):
     with pytest.raises(ConflictError, match="another cluster"):
         write_backup(store, "", cluster_ids=("b", ""))
     assert write_backup(store, "ab", cluster_ids=("b", "a")).copied_byte_count == 0
-    with pytest.raises(ConflictError, match="another cluster"):
-        write_backup(store, "ab")
+    assert write_backup(store, "ab") == store.verify_backup(None)
 
 
 def test_later_format_is_neither_read_nor_changed(store):

@@ -280,18 +280,29 @@ def test_overlapping_backup_leaves_the_newest_state(target, tmp_path, monkeypatc
     assert Client.verify_backup(tmp_path).blob_count == 0
 
 
-def test_copy_of_the_cluster_cannot_use_its_location(tmp_path):
+def test_copy_of_the_cluster_starts_another_history(tmp_path):
     original, copy, uri = (tmp_path / name for name in ("original", "copy", "backups"))
     for worker_count in 1, None:
         with LocalCluster.start(original, worker_count) as cluster, Client(cluster.urls) as client:
             client.create_backup(uri)
     shutil.copytree(original, copy)
-    with (
-        LocalCluster.start(copy, None) as cluster,
-        Client(cluster.urls) as client,
-        pytest.raises(ConflictError, match="this one is a copy"),
-    ):
-        client.create_backup(uri)
+    backups = Client.list_backups(uri)
+    with LocalCluster.start(copy, None) as cluster, Client(cluster.urls) as client:
+        backups.append(client.create_backup(uri))
+    assert Client.prune_backups(uri, 1) == [] and Client.list_backups(uri) == backups
+
+
+@pytest.mark.parametrize("restored_index", [0, 1])
+def test_restore_requires_an_id_after_a_rollback_to_an_older_backup(
+    source, target, tmp_path, restored_index
+):
+    client, is_rollback = target[1], restored_index == 0
+    backup_ids = [source[1].create_backup(tmp_path).backup_id for _ in range(2)]
+    client.restore_backup(tmp_path, backup_ids[restored_index])
+    client.create_backup(tmp_path)
+    assert Client.prune_backups(tmp_path, 1) == ([] if is_rollback else backup_ids)
+    with pytest.raises(ConflictError, match="2 histories" if is_rollback else "not empty"):
+        client.restore_backup(tmp_path)
 
 
 def test_backup_that_fills_its_volume_frees_it(target, tmp_path, monkeypatch):

@@ -19,6 +19,7 @@ from tests.client.backups.support import (
     write_backup,
 )
 from tests.client.backups.support import store as store
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 RELEASED_BACKUP = Path(__file__).parents[2] / "compatibility/fixtures/0.4.0/backups.tar.xz"
 OMISSIONS = {
@@ -98,12 +99,64 @@ def test_cluster_whose_directories_were_restored_continues_its_backups(store):
     assert write_backup(store, "a", sequence=50) == store.verify_backup(None)
 
 
-@pytest.mark.parametrize("restored_cluster_id", ["", "a"])
-def test_copy_of_the_cluster_is_refused(store, restored_cluster_id):
-    backup = write_backup(store, "ab")
-    with pytest.raises(ConflictError, match="this one is a copy"):
-        write_backup(store, "a", cluster_ids=("a", restored_cluster_id), store_id="copy")
-    assert store.list_backups() == [backup]
+def test_each_store_of_a_cluster_prunes_only_its_own_backups(store, caplog):
+    originals = [write_backup(store, text) for text in ("ab", "bc")]
+    copies = [write_backup(store, text, store_id="copy") for text in ("bx", "by")]
+    assert store.prune_backups(1) == [copies[0].backup_id]
+    assert all(backup.backup_id in caplog.text for backup in originals)
+    verify_backups(store, [*originals, copies[1]])
+    newest = write_backup(store, "cd")
+    assert store.prune_backups(2) == [originals[0].backup_id]
+    verify_backups(store, [originals[1], copies[1], newest])
+    assert read_stored_text(store) == "bccdy"
+
+
+@pytest.mark.parametrize("omission", OMISSIONS)
+def test_short_listing_deletes_no_backup_of_another_history(store, tmp_path, omission):
+    backups = [write_backup(store, text) for text in "abc"]
+    write_backup(store, "d", store_id="copy")
+    for index in range(8):
+        copy = BackupStore(shutil.copytree(store.location, tmp_path / str(index)))
+        with shorten_listings(copy, omission, [index]):
+            copy.prune_backups(1)
+        verify_backups(copy, backups[-1:])
+
+
+def test_default_restore_is_refused_until_one_history_remains(store):
+    former, current = write_backup(store, "a"), write_backup(store, "b", store_id="replaced")
+    with pytest.raises(ConflictError, match=f"--backup .*{current.backup_id}.*{former.backup_id}"):
+        store.require_single_history()
+    for path in store.location.glob(f"manifests/{former.backup_id}.*"):
+        path.unlink()
+    store.require_single_history()
+    store.prune_backups(1)
+    assert read_stored_text(store) == "b"
+
+
+@pytest.mark.parametrize("restored_index, deleted_count", [(0, 0), (1, 2)])
+def test_restored_cluster_prunes_a_predecessor_only_without_later_backups(
+    store, restored_index, deleted_count
+):
+    backup_ids = [write_backup(store, text).backup_id for text in "ab"]
+    write_backup(store, "c", cluster_ids=("b", "a"), restored_id=backup_ids[restored_index])
+    assert store.prune_backups(1) == backup_ids[:deleted_count]
+    assert write_backup(store, "d") == store.verify_backup(None)
+
+
+def test_original_continues_after_the_backup_of_an_upgraded_copy(store):
+    write_backup(store, "ab", store_id="")
+    write_backup(store, "a", store_id="copy")
+    assert write_backup(store, "ab") == store.verify_backup(None)
+
+
+@mark_known_issue("copied-cluster-prunes-backups")
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_copy_retains_the_backup_that_it_appears_to_continue(store, is_restored):
+    backup_id = write_backup(store, "ab", store_id="store" if is_restored else "").backup_id
+    options = {"cluster_ids": ("b", "a"), "restored_id": backup_id} if is_restored else {}
+    write_backup(store, "a", store_id="copy", **options)
+    if store.prune_backups(1):
+        raise KnownIssueError(f"the copy has deleted backup {backup_id}")
 
 
 def test_only_one_of_two_clusters_completes_a_first_backup(store):

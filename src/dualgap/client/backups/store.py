@@ -20,6 +20,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from dualgap.client.backups.manifests import Manifest, group_histories
 from dualgap.errors import (
     ConflictError,
     FormatVersionError,
@@ -52,20 +53,6 @@ Listing = list[tuple[re.Match[str], Location]]
 
 class _CorruptFileError(InvalidInputError):
     pass
-
-
-class Manifest(msgspec.Struct, frozen=True):
-    """root is an encoded Root. blobs has the id of the backup that wrote each blob's file.
-
-    Format version 1 has no store_id and no sequence.
-    """
-
-    cluster_id: str
-    created_at: float
-    root: bytes
-    blobs: dict[Digest, str]
-    store_id: str = ""
-    sequence: int = 0
 
 
 class _ManifestFile(msgspec.Struct, frozen=True):
@@ -192,6 +179,8 @@ class BackupStore:
             blobs,
             snapshot.store_id,
             snapshot.sequence,
+            snapshot.restored_cluster_id,
+            snapshot.restored_backup_id,
         )
         content = msgspec.json.encode(manifest)
         file = _ManifestFile(FORMAT_VERSION, compute_digest(content), msgspec.Raw(content))
@@ -254,6 +243,16 @@ class BackupStore:
                     cancelled_ids.add(backup_id)
         self._delete_backups(cancelled_ids.__contains__, self._read_manifests(complete_ids))
 
+    def require_single_history(self) -> None:
+        """The newest backup of several histories may be that of a test system."""
+        manifests = self._read_manifests(self.list_backup_ids())
+        if len(histories := group_histories(manifests)) > 1:
+            raise ConflictError(
+                f"{self.location} has the backups of {len(histories)} histories, as after a copy "
+                "or a rollback of the cluster; pass --backup with one of their newest backups: "
+                + ", ".join(item[max(item)].describe_origin(max(item)) for item in histories)
+            )
+
     def open_backup(self, backup_id: str | None) -> tuple[Backup, Manifest, dict[BlobKey, int]]:
         """Select the newest complete backup by default, and require that it has all its files."""
         while (backup_ids := self.list_backup_ids()) and backup_id in (None, *backup_ids):
@@ -283,24 +282,33 @@ class BackupStore:
         return backups
 
     def prune_backups(self, keep_last: int) -> list[str]:
-        """Delete all backups before the last keep_last intact ones. Return the complete ones."""
+        """Delete the newest history's backups before its last keep_last intact ones.
+
+        Return the ids of the deleted complete backups.
+        """
         validate_keep_last(keep_last)
         for _ in range(MAX_LISTING_COUNT):
             if not (complete_ids := self.list_backup_ids()):
                 raise NotFoundError(f"{self.location} has no complete backup")
+            histories = group_histories(self._read_manifests(complete_ids))
+            others = {key: item for history in histories[1:] for key, item in history.items()}
+            own_ids = [backup_id for backup_id in complete_ids if backup_id not in others]
             try:
-                retained = self._read_retained_manifests(complete_ids, keep_last)
+                retained = self._read_retained_manifests(own_ids, keep_last)
                 break
             except NotFoundError:
                 if self.list_backup_ids()[-1:] == complete_ids[-1:]:
                     raise  # Otherwise another pruning may have deleted it.
         else:
             raise UnavailableError(f"{self.location} changed during {MAX_LISTING_COUNT} listings")
+        if others:
+            logger.warning("backups_of_other_histories_retained backups=%s", ",".join(others))
         if len(retained) < keep_last:
             return []
         oldest_id = min(retained)
-        self._delete_backups(lambda backup_id: backup_id < oldest_id, retained)
-        return [backup_id for backup_id in complete_ids if backup_id < oldest_id]
+        origins = {item.origin for history in histories[:1] for item in history.values()}
+        self._delete_backups(lambda backup_id: backup_id < oldest_id, retained | others, origins)
+        return [backup_id for backup_id in own_ids if backup_id < oldest_id]
 
     def _read_retained_manifests(
         self, complete_ids: list[str], keep_last: int
@@ -346,12 +354,25 @@ class BackupStore:
         return common_keys
 
     def _delete_backups(
-        self, is_deleted: Callable[[str], bool], retained: dict[str, Manifest | None]
+        self,
+        is_deleted: Callable[[str], bool],
+        retained: dict[str, Manifest | None],
+        origins: Collection[tuple[str, str]] | None = None,
     ) -> None:
-        """Delete the files whose ids satisfy is_deleted, except blobs that others may reference."""
+        """Delete the files whose ids satisfy is_deleted, except blobs that others may reference.
+
+        With origins, retain the backups of other origins, which an earlier listing may have missed.
+        """
+        listing = [file for file in self._list_files("manifests") if is_deleted(file[0]["id"])]
+        if origins is not None:
+            retained = retained | {
+                backup_id: item
+                for backup_id, item in self._read_manifests(_select_ids(listing, "json")).items()
+                if item and item.origin not in origins
+            }
         # In this order, an interruption leaves no marker without its manifest.
-        for name, path in sorted(self._list_files("manifests"), key=lambda file: file[0][0]):
-            if is_deleted(name["id"]):
+        for name, path in sorted(listing, key=lambda file: file[0][0]):
+            if name["id"] not in retained:
                 _delete_file(path)
         files = self._list_files("blobs")  # A file's manifest was written before it.
         manifests = self._list_manifests(max(retained, default="")) | retained
@@ -399,33 +420,28 @@ class BackupStore:
         The second one to write its manifest lists the first, so one of them calls this.
         """
         other = self._read_manifests([other_id]).get(other_id)
-        if not other or (other.cluster_id, other.store_id) != (
-            manifest.cluster_id,
-            manifest.store_id,
-        ):
+        if not other or other.origin != manifest.origin:
             return False
         earlier, later = (other, manifest) if other_id < backup_id else (manifest, other)
         return earlier.sequence <= later.sequence
 
     def _require_same_cluster(self, snapshot: Snapshot, complete_ids: list[str]) -> None:
-        """Otherwise the scheduled backup of a new cluster or a copy would prune the original's."""
+        """Accept a location with a backup of this cluster, its predecessor or its successor."""
+        other_cluster_id = ""
         for backup_id in reversed(complete_ids):
-            if not (manifest := self._read_manifests([backup_id]).get(backup_id)):
-                continue
-            if manifest.cluster_id not in (snapshot.cluster_id, snapshot.restored_cluster_id):
-                raise ConflictError(
-                    f"{self.location} has the backups of another cluster "
-                    f"(cluster_id={manifest.cluster_id}); restore them into this cluster first, "
-                    "or use another URI"
-                )
-            is_same_store = manifest.store_id in ("", snapshot.store_id)
-            if manifest.cluster_id == snapshot.cluster_id and not is_same_store:
-                raise ConflictError(
-                    f"{self.location} has the backups of another cluster: this one is a copy of "
-                    f"it, or its metadata store has moved (store_id={snapshot.store_id}, the "
-                    f"backups have store_id={manifest.store_id}); use another URI"
-                )
-            return
+            if manifest := self._read_manifests([backup_id]).get(backup_id):
+                if (
+                    manifest.cluster_id in (snapshot.cluster_id, snapshot.restored_cluster_id)
+                    or manifest.restored_cluster_id == snapshot.cluster_id
+                ):
+                    return
+                other_cluster_id = other_cluster_id or manifest.cluster_id
+        if other_cluster_id:
+            raise ConflictError(
+                f"{self.location} has the backups of another cluster "
+                f"(cluster_id={other_cluster_id}); restore them into this cluster first, "
+                "or use another URI"
+            )
 
     def _describe_backup(self, backup_id: str, sizes: dict[BlobKey, int]) -> Backup:
         manifest = self.read_manifest(backup_id)

@@ -3,13 +3,13 @@
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
+from dualgap.client.backups.manifests import Manifest
 from dualgap.client.backups.store import (
     CONCURRENT_TRANSFER_COUNT,
     MAX_LISTING_COUNT,
     Backup,
     BackupStore,
     BlobKey,
-    Manifest,
     ReusableFile,
 )
 from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
@@ -98,6 +98,8 @@ async def restore_backup(
     connection: Connection, store: BackupStore, backup_id: str | None
 ) -> Backup:
     """Garbage collection deletes the blobs of a restore that does not reach its commit."""
+    if backup_id is None:
+        await run_blocking(store.require_single_history)
     backup, manifest, sizes = await run_blocking(store.open_backup, backup_id)
     source = RestoreSource(
         backup.backup_id, manifest.cluster_id, decode_record(manifest.root, Root)

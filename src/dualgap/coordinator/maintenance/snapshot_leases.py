@@ -37,6 +37,7 @@ class SnapshotLeases:
             blobs,
             store_id,
             sequence,
+            last_restore.backup_id if last_restore else "",
         )
 
     def renew_lease(self, lease_id: str) -> None:
