@@ -13,6 +13,7 @@ from dualgap.protocol.records import Dataset, FilePath, Partition
 from dualgap.protocol.windows import NO_WINDOW, Window
 from dualgap.rows.summary import RowSummary
 from dualgap.training.weighting import compute_weightings
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 HOUR = 3600
 FILE_IDS = itertools.count()
@@ -245,3 +246,11 @@ def test_backfill_does_not_change_the_ages(first_hours, first_count, expected):
 def test_ages_do_not_count_from_a_wrong_year_that_the_window_ignores():
     result = import_files(None, [create_period(first, 24) for first in (0, 24, 8808)], 48)
     assert find_job_origin(result.partitions, result.window) == 47
+
+
+@mark_known_issue("wrong-files-hide-correct-ones")
+def test_correct_file_is_stored_after_half_a_window_with_a_wrong_month():
+    result = import_files(None, create_hours(range(48)), 48)
+    result = import_files(result, create_hours(range(768, 792)), 48)
+    if not import_files(result, create_hours([72]), 48).added:
+        raise KnownIssueError(f"hour 72 has expired: first_hour={get_first_hour(result)}")

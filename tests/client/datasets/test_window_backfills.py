@@ -1,0 +1,21 @@
+"""Imports of a directory that has a backfill from before the window."""
+
+from tests.client.datasets.test_event_time import OPTIONS, create_hours, write_table
+from tests.known_issues import KnownIssueError, mark_known_issue
+
+
+@mark_known_issue("replacement-omits-expired-backfill")
+def test_replacement_equals_a_fresh_import_after_a_large_backfill(
+    shared_client, unique_name, tmp_path
+):
+    def count_imported_rows(name, **rules):
+        result = shared_client.import_files(name, tmp_path, OPTIONS, window="6h", **rules)
+        return sum(part.summary.row_count for part in result.partitions)
+
+    for file_name, hours in ("current.csv", [500, 501]), ("backfill.csv", range(6)):
+        write_table(tmp_path / file_name, create_hours(hours))
+        assert count_imported_rows(unique_name) == 600
+    names = unique_name, f"{unique_name}-fresh"
+    replaced_count, fresh_count = (count_imported_rows(name, replace=True) for name in names)
+    if replaced_count != fresh_count:
+        raise KnownIssueError(f"replaced_count={replaced_count} fresh_count={fresh_count}")
