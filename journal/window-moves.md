@@ -52,3 +52,9 @@ A model tester found six [counterexamples](bugs/bug-window-rule-loses-current-ro
 
 `test_file_with_a_wrong_day_does_not_delete_the_window` expected a refusal of one full hour, which is now stored and moves nothing.
 `test_sentinel_of_many_files_does_not_become_the_newest_interval` expected the sentinel rows of expired files to stay.
+
+## The long gap is 7 days
+
+With 60 days, half a window of files with a wrong month deleted all real rows, which 0.4.0 had refused. Keeping rows is the smaller harm, so `MAX_OUTAGE_SECONDS` is 7 days, as in that release.
+After a longer outage, the old rows now stay until a whole window of new ones has arrived. `test_window_follows_logs_that_resume_without_a_refusal` and `test_catch_up_moves_the_window`
+expect that for their longest gaps, and still expect half a window for shorter ones.

@@ -11,3 +11,5 @@ Release 0.4.0 refused such files if the gap exceeded 7 days and they had fewer r
 contradict `test_window_follows_logs_that_resume_without_a_refusal` and `test_catch_up_moves_the_window`.
 
 **Test.** `test_correct_file_is_stored_after_half_a_window_with_a_wrong_month`, which is expected to fail.
+
+**Later.** The long gap was lowered to 7 days, so what remains is as in 0.4.0. The test is now `test_correct_file_is_stored_after_half_a_window_with_a_wrong_date`.

@@ -69,10 +69,10 @@ def test_late_file_that_is_accepted_moves_nothing(counts):
     assert get_first_hour(import_files(result, create_hours([24]))) == 1
 
 
-@pytest.mark.parametrize("pause", [1, 12, 48, 1000])
-def test_window_follows_logs_that_resume_without_a_refusal(pause):
+@pytest.mark.parametrize(("pause", "hour_count"), [(1, 12), (12, 12), (48, 12), (1000, 24)])
+def test_window_follows_logs_that_resume_without_a_refusal(pause, hour_count):
     result = import_files(None, create_hours(range(24)))
-    for hour in range(24 + pause, 24 + pause + 12):
+    for hour in range(24 + pause, 24 + pause + hour_count):
         result = import_files(result, create_hours([hour]))
         assert result.added
     assert get_first_hour(result) == hour - 23
@@ -95,10 +95,10 @@ def test_window_follows_logs_that_pause_every_night():
         assert get_first_hour(result) == hour - 47
 
 
-@pytest.mark.parametrize("hours", [range(24, 300), range(280, 300)])
+@pytest.mark.parametrize("hours", [range(24, 300), range(276, 300), range(180, 200)])
 def test_catch_up_moves_the_window(hours):
     stored = import_files(None, create_hours(range(24)))
-    assert get_first_hour(import_files(stored, create_hours(hours))) == 276
+    assert get_first_hour(import_files(stored, create_hours(hours))) == hours[-1] - 23
 
 
 def test_shorter_window_and_large_backfill_are_accepted():
@@ -248,9 +248,11 @@ def test_ages_do_not_count_from_a_wrong_year_that_the_window_ignores():
     assert find_job_origin(result.partitions, result.window) == 47
 
 
-@mark_known_issue("wrong-files-hide-correct-ones")
-def test_correct_file_is_stored_after_half_a_window_with_a_wrong_month():
+@pytest.mark.parametrize(
+    "day_count", [30, pytest.param(5, marks=mark_known_issue("wrong-files-hide-correct-ones"))]
+)
+def test_correct_file_is_stored_after_half_a_window_with_a_wrong_date(day_count):
     result = import_files(None, create_hours(range(48)), 48)
-    result = import_files(result, create_hours(range(768, 792)), 48)
+    result = import_files(result, create_hours(range(48 + 24 * day_count, 72 + 24 * day_count)), 48)
     if not import_files(result, create_hours([72]), 48).added:
         raise KnownIssueError(f"hour 72 has expired: first_hour={get_first_hour(result)}")

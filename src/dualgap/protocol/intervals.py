@@ -21,7 +21,7 @@ MAX_TOTAL_LOSS_RATIO, MIN_KEPT_FRACTION = 2, 1 / 3
 # The rows of this many half-lives have 94% of a job's weight.
 WEIGHTED_HALF_LIFE_COUNT = 4
 # A longer gap is more often a wrong date than an outage.
-MAX_OUTAGE_SECONDS = 60 * 86_400
+MAX_OUTAGE_SECONDS = 7 * 86_400
 # These lower the ratio of a window for such a gap, and for one that only one file follows.
 LONG_GAP_FACTOR, SINGLE_FILE_FACTOR = 1 / 2, 1 / 4
 # The row counts of logs vary with this period.
