@@ -110,6 +110,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [repeated-walks.md](repeated-walks.md) | Listing directories while files move | Current |
 | [import-decision.md](import-decision.md) | What an import adds, deletes and refuses | Current, except for paths: file-paths.md |
 | [file-paths.md](file-paths.md) | One record and one lookup for the file of a partition | Current |
+| [links-and-copies.md](links-and-copies.md) | When a name proves no correction | Current |
 | [feature-sketch.md](feature-sketch.md) | Shards and admission from distinct features; the default modulus | Current |
 | [row-identity.md](row-identity.md) | Equal files, prefixes and shared runs of rows | Current |
 | [reordered-rows.md](reordered-rows.md) | Reruns in another order, repeated ends, Hive copies and other read options | Current |
