@@ -104,7 +104,7 @@ class Supervisor:
 
     def _log_counters(self, usage: dict[str, object]) -> None:
         cpu, network = psutil.cpu_times(), psutil.net_io_counters(pernic=True)
-        del network["lo"]
+        network = {name: item for name, item in network.items() if name != "lo"} or network
         # A tunnel's bytes also pass a physical interface.
         link = max(network.values(), key=lambda item: item.bytes_sent + item.bytes_recv)
         disk = max(psutil.disk_io_counters(perdisk=True).values(), key=lambda item: item.busy_time)
