@@ -1,6 +1,6 @@
 """Imports of a directory that has a backfill from before the window."""
 
-from tests.client.datasets.test_event_time import OPTIONS, create_hours, write_table
+from tests.client.datasets.hourly_tables import OPTIONS, create_hours, write_table
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 
