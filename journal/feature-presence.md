@@ -39,3 +39,9 @@ A whole import, which also encodes and uploads the rows, was not timed.
 | Also with two attributes, of 30 and 3 values | 1.30, 1.26, 1.40 | 1.47, 1.44, 1.55 |
 
 The first version took 1.58, 1.66 and 1.59 s with the attributes. It sorted 64-bit codes and indexed with boolean masks. The record of a batch of this file has 111 bytes.
+
+## A bound on the bytes
+
+A model tester imported 504 files with an attribute of 4,000 UUIDs. Each partition's tables took 90 kB, and at 100 Mbit/s the dataset's record could not be read within its timeout.
+The largest tables are now omitted until a partition has at most 16 KiB. For such an attribute, a selection keeps the columns of all rows, as in 0.4.0.
+Short hashes of the values would be exact, but conditions compare values by their type. The test is `test_long_attribute_values_do_not_enlarge_the_record`.

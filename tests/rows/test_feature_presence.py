@@ -9,8 +9,10 @@ import pytest
 
 from dualgap.rows.feature_presence import (
     ATTRIBUTE_KIND,
+    MAX_ENCODED_BYTE_COUNT,
     MAX_GROUP_COUNT,
     TIME_SELECTOR,
+    FeaturePresence,
     encode_presence,
     list_present_features,
     merge_presence,
@@ -71,3 +73,11 @@ def test_selectors_with_many_combinations_exclude_a_feature():
     assert ("user",) in features
     if ("price",) in features:
         raise KnownIssueError("the unexpired rows of shop=0 count as having a price")
+
+
+def test_long_attribute_values_do_not_enlarge_the_record():
+    generator, features = np.random.default_rng(0), (("user",), ("price",), ("unused",))
+    table = {(generator.bytes(32),): bytes([1 + 2 * (index % 2)]) for index in range(4000)}
+    encoded = encode_presence(FeaturePresence(features, {(): {(): b"\3"}, (SHOP_SELECTOR,): table}))
+    assert len(encoded) <= MAX_ENCODED_BYTE_COUNT
+    assert list_present_features(encoded, {SHOP_SELECTOR: bool}, set()) == set(features[:2])

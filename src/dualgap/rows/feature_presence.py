@@ -24,8 +24,8 @@ PresenceTable = dict[tuple[SelectorValue, ...], bytes]
 
 TIME_SELECTOR: Selector = "time", ""
 LABEL_KIND, ATTRIBUTE_KIND = "label", "attribute"
-# It bounds the size of a dataset's record, which has the tables of all partitions.
-MAX_GROUP_COUNT = 1024
+# They bound the size of a dataset's record, which has the tables of all partitions.
+MAX_GROUP_COUNT, MAX_ENCODED_BYTE_COUNT = 1024, 2**14
 
 
 class FeaturePresence(msgspec.Struct, frozen=True, array_like=True):
@@ -39,7 +39,7 @@ class FeaturePresence(msgspec.Struct, frozen=True, array_like=True):
 
 
 def _get_group_limit(selectors: Sequence[Selector]) -> int:
-    """The table of one attribute is never omitted, so that one condition has exact features."""
+    """The table of one attribute can have all its values, so that one condition is exact."""
     return MAX_GROUP_COUNT if len(selectors) > 1 else MAX_ATTRIBUTE_VALUE_COUNT
 
 
@@ -114,14 +114,20 @@ def merge_presence(parts: Iterable[FeaturePresence | None]) -> FeaturePresence |
 
 
 def encode_presence(presence: FeaturePresence) -> bytes:
-    """Omit each table whose groups all have the same features, because it excludes none."""
+    """Omit each table whose groups all have the same features, because it excludes none.
+
+    Then omit the largest ones, until the others fit MAX_ENCODED_BYTE_COUNT.
+    """
     tables = {
         names: dict(sorted(table.items()))
         for names, table in presence.tables.items()
         if not names or len(set(table.values())) > 1
     }
-    content = msgspec.msgpack.encode(FeaturePresence(presence.features, tables))
-    return zlib.compress(content)
+    while True:
+        content = zlib.compress(msgspec.msgpack.encode(FeaturePresence(presence.features, tables)))
+        if len(content) <= MAX_ENCODED_BYTE_COUNT or len(tables) == 1:
+            return content
+        del tables[max(filter(None, tables), key=lambda names: len(tables[names]))]
 
 
 def list_present_features(
