@@ -179,3 +179,4 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [event-time-trial.md](event-time-trial.md) | Independent trial of event time, the upgrade from 0.3.0 and files in parts | Record |
 | [recorded-limits.md](recorded-limits.md) | Which limits of 0.2.0 are bugs | Record |
 | [cost-of-0.3.0.md](cost-of-0.3.0.md) | What the corrections of 0.3.0 cost | Record |
+| [cost-of-0.5.0.md](cost-of-0.5.0.md) | What the corrections of 0.5.0 cost | Record |

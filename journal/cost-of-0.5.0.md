@@ -1,0 +1,21 @@
+# What the corrections of 0.5.0 cost
+
+    python -m benchmarks.retrain smoke --rows=16000000 --features=2097152 --shards=8 --workers=8 --stages=cold,refresh --straggler-fraction=0
+
+An otherwise idle machine with 32 cores ran 8ed01b67 and d81a7434 alternately, three times each. The first run of each was its first after the build. Times are in seconds.
+
+| Phase | 0.4.0 | Now | Ratio of the medians |
+|---|---|---|---|
+| Cold import | 7.69, 6.23, 6.66 | 7.48, 8.21, 7.47 | 1.12 |
+| Cold training, 4 rounds | 6.24, 5.83, 6.06 | 5.86, 6.06, 6.72 | 1.00 |
+| Cold, total | 14.80, 12.44, 13.73 | 13.77, 14.72, 14.78 | 1.07 |
+| Refresh, import | 5.04, 1.37, 1.42 | 4.06, 1.40, 1.56 | 1.10 |
+| Refresh, training in 2 rounds | 3.07, 2.42, 2.87 | 2.98, 2.59, 2.83 | 0.99 |
+| Refresh, total | 8.83, 4.87, 4.82 | 7.81, 4.84, 4.78 | 0.99 |
+
+The imports exceed the aim of at most 5% more time, although their ranges overlap.
+
+A first import of 800 Parquet files of 1,000 rows took 4.1 to 4.2 s instead of 3.3 on a loaded machine, before the [presence tables](feature-presence.md) were added.
+A profile put about 70% of the added time into `_find_first_values` of `formats/parquet.py`, which reads each column of each file to see whether it has a value. The footer's null counts could answer that without a read.
+
+The journal of each correction has its own cost. The largest for training are in [pass-order.md](pass-order.md): a pass over eight dictionaries takes 12% to 17% longer, and a streamed one 17% to 30%.
