@@ -5,11 +5,15 @@ import sys
 
 import pytest
 
+from dualgap.storage.disk import FileDisk
+from dualgap.storage.reserving_disk import ReservingDisk, get_unallocated_byte_count
 from tests.faults.injection import can_mount_small_disk, create_small_disk_prefix
 
 PROGRAM = """
 import contextlib, errno, shutil, sys
 from pathlib import Path
+from dualgap.storage.disk import FileDisk
+from dualgap.storage.reserving_disk import ReservingDisk, get_unallocated_byte_count
 from dualgap.storage.reserving_disk import ALLOCATED_SIZE, ReservingDisk
 
 directory = Path(sys.argv[1])
@@ -51,3 +55,10 @@ def test_writes_succeed_at_zero_free_bytes_and_the_space_survives_restarts(tmp_p
         pytest.skip("mounting a file system needs a mount namespace")
     prefix = create_small_disk_prefix(tmp_path, 80 << 20)
     subprocess.run([*prefix, sys.executable, "-c", PROGRAM, str(tmp_path)], check=True)
+
+
+def test_reported_free_space_omits_the_allocated_space(tmp_path, monkeypatch):
+    disk = ReservingDisk(tmp_path)
+    disk.write_file("pack", 0, [b"content"])
+    monkeypatch.setattr(FileDisk, "get_free_byte_count", lambda _: 0)
+    assert get_unallocated_byte_count(disk) == 0 < disk.get_free_byte_count()

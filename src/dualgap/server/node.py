@@ -21,6 +21,7 @@ from dualgap.server.shard_host import ShardHost
 from dualgap.server.weight_change_service import WeightChangeService
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.disk import Disk
+from dualgap.storage.reserving_disk import get_unallocated_byte_count
 from dualgap.training.messages import (
     ApplyStep,
     OpenShards,
@@ -114,7 +115,7 @@ class Server:
         self._verified.set()
 
     def _get_load(self) -> NodeLoad:
-        return NodeLoad(self._disk.get_free_byte_count(), self._blob_service.is_writable)
+        return NodeLoad(get_unallocated_byte_count(self._disk), self._blob_service.is_writable)
 
     async def _open_shards(self, request: OpenShards) -> None:
         async def open_shard(shard: ShardReference) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from dualgap.storage.digests import Buffer
-from dualgap.storage.disk import FULL_DISK_ERRNOS, FileDisk
+from dualgap.storage.disk import FULL_DISK_ERRNOS, Disk, FileDisk
 
 RESERVE_FILE = "reserved-space"
 ALLOCATED_SIZE = 16 << 20
@@ -24,6 +24,13 @@ def _allocate_blocks(path: Path, byte_count: int) -> None:
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         extent = ctypes.c_int64(0), ctypes.c_int64(byte_count)
         ctypes.CDLL(None).fallocate(file.fileno(), FALLOC_FL_KEEP_SIZE, *extent)
+
+
+def get_unallocated_byte_count(disk: Disk) -> int:
+    """Return the free space that `df` shows, which omits that of RESERVE_FILE."""
+    if isinstance(disk, ReservingDisk):
+        return FileDisk.get_free_byte_count(disk)
+    return disk.get_free_byte_count()
 
 
 class ReservingDisk(FileDisk):
