@@ -54,7 +54,9 @@ a refresh. For a first load, zstd alone exceeds it: two planes of the stored val
 
 On 16 real workers, the readers took 5.7 s of a refresh, of which the load took 3.7 to 5.3 s. But the weights that [one pass certifies](one-pass-certificate.md) are stored before that pass, 20 s or more before their certificate.
 A reader's poll now also names the head of its model's running warm start, up to round 3, and the reader loads it in the background. It serves those weights only under a version whose index has the same parts and extra weights,
-so a calibration, which changes the intercept, does not discard them. The load starts at the second poll, because 100 readers take 3 s of the servers' links, which the workers need first.
+so a calibration, which changes the intercept, does not discard them. 100 readers take 3 s of the servers' links, which the workers need first.
+The load therefore starts when a poll says that over 90% of the running tasks have started their rows. The leader knows that from the workers' heartbeats, and tells the other coordinators in the replies to theirs, so a poll makes no further call.
+Until 0.4.0 it started at the second poll, which was 2 s into a pull of 6 to 9 s at the target size. A failed load is now repeated at the next such poll.
 A pass that does not certify costs each reader one more download. A cold job is not prefetched, because most of its models are not its last.
 
 On 16 real workers, two readers then had each of four refreshes after 0.4 to 0.8 s.
@@ -63,6 +65,8 @@ On 16 real workers, two readers then had each of four refreshes after 0.4 to 0.8
 |---|---|
 | A second request beside `GetVersion` | It doubles the linearizable reads, and the two replies can straddle the commit |
 | A field of `Version` | That is a stored record |
+| Servers that delay readers while workers pull | A reader takes 2 s of silence for a failure, and downloads the whole part |
+| Naming the weights only after the pull | A reader discards its load when a poll omits them, so the leader would have to remember the pull, across elections too |
 
 ## On a cluster
 

@@ -12,9 +12,11 @@ from msgspec.structs import replace
 from dualgap import Client, LocalCluster, ModelReader
 from dualgap.checkpoints import weight_loader
 from dualgap.coordinator.state.reads import MAX_PENDING_ROUND, find_pending_weights
+from dualgap.errors import DualgapError
 from dualgap.protocol.records import Root
 from dualgap.protocol.version_polls import PollVersion, VersionPoll
 from dualgap.storage import weight_changes
+from dualgap.storage.placement import GetServerSet
 from tests.client.interception import intercept_request
 
 FEATURE_COUNT, ROW_LENGTH = 2**18, 20
@@ -61,14 +63,17 @@ def test_reader_gets_the_bits_of_a_refresh(tmp_path, monkeypatch, fault):
             assert ratio > 1 if fault == "checksum" else ratio < (0.9 if fault else 0.7)
 
 
-@pytest.mark.parametrize("outcome", ["certified", "superseded", "lost", "withdrawn"])
+@pytest.mark.parametrize("outcome", ["certified", "repeated", "superseded", "lost", "withdrawn"])
 def test_pending_weights_are_served_only_as_their_version(tmp_path, monkeypatch, outcome):
-    def poll_with(pending_weights):
+    def poll_with(pending_weights, is_pull_complete=True):
         async def get_reply(_):
-            return VersionPoll(first, pending_weights)
+            return VersionPoll(first, pending_weights, is_pull_complete)
 
         with intercept_request(PollVersion, get_reply):
             assert not reader.refresh_model() and reader.last_error is None
+
+    async def refuse_request(_):
+        raise DualgapError("injected")
 
     monkeypatch.setattr(weight_loader, "MIN_KERNEL_WEIGHT_COUNT", 0)
     with LocalCluster.start(None, 1) as cluster, Client(cluster.urls) as client:
@@ -77,8 +82,15 @@ def test_pending_weights_are_served_only_as_their_version(tmp_path, monkeypatch,
             network, old_model = reader._connection.network, reader.model
             cold_byte_count = network.received_byte_count
             second = refresh_model(client, tmp_path, 1)
-            for _ in range(2):
-                poll_with("0" * 32 if outcome == "lost" else second.weights)
+            for _ in range(3):
+                poll_with(second.weights, is_pull_complete=False)
+            assert reader._prefetch._task is None
+            if outcome == "repeated":
+                with intercept_request(GetServerSet, refuse_request):
+                    poll_with(second.weights)
+                    reader._loop.run_coroutine(asyncio.wait([reader._prefetch._task]))
+            poll_with("0" * 32 if outcome == "lost" else second.weights)
+            poll_with("0" * 32 if outcome == "lost" else second.weights, is_pull_complete=False)
             reader._loop.run_coroutine(asyncio.wait([reader._prefetch._task]))
             assert reader.model is old_model
             if outcome == "superseded":
@@ -92,7 +104,7 @@ def test_pending_weights_are_served_only_as_their_version(tmp_path, monkeypatch,
             assert reader.model.intercept == expected.intercept
             assert reader.model.metadata == expected.metadata
             ratio = (network.received_byte_count - byte_count) / cold_byte_count
-            assert (ratio < 0.03) == (outcome == "certified")
+            assert (ratio < 0.03) == (outcome in ("certified", "repeated"))
 
 
 def test_only_an_early_head_of_the_models_warm_start_is_pending(tmp_path):

@@ -250,7 +250,7 @@ class ModelReader:
         digest = self._version.weights
         base = BaseWeights(digest, self._model.sparse_weights) if digest else None
         if not self._is_new(poll.version):
-            self._prefetch.record_poll(poll.pending_weights, base)
+            self._prefetch.record_poll(poll, base)
         else:
             version, model = await self._download_model(base)
             if self._is_new(version):

@@ -119,6 +119,7 @@ class Leader:
             self._term.writer.register.cluster_id,
             throughput.get_speed(node_id),
             any(runner.workers.needs_worker(node_id) for runner in self._jobs.list_runners()),
+            heartbeat.identity.role == "coordinator" and self._membership.is_pull_complete(),
         )
 
     async def handle_request(self, request: Request[Any]) -> Any:

@@ -35,7 +35,7 @@ from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.records import Root
-from dualgap.protocol.version_polls import PollVersion
+from dualgap.protocol.version_polls import PollVersion, VersionPoll
 from dualgap.runtime.concurrency import await_with_check, gather_results, get_loop_time
 from dualgap.storage.disk import Disk
 from dualgap.storage.placement import GetServerSet, ServerSet
@@ -108,7 +108,7 @@ class Coordinator:
         router.add_handler(api.GetClusterTag, lambda _: self.get_cluster_tag(), Access.READER)
         router.add_handler(GetServerSet, self._get_server_set, Access.READER)
         router.add_handler(api.GetVersion, reader.get_version, Access.READER)
-        router.add_handler(PollVersion, reader.poll_version, Access.READER)
+        router.add_handler(PollVersion, self.poll_version, Access.READER)
         router.add_handler(api.ListVersions, reader.list_versions, Access.READER)
         router.add_handler(api.ListModels, reader.list_models, Access.READER)
         router.add_handler(api.ListRowHolders, reader.list_row_holders, Access.READER)
@@ -164,6 +164,10 @@ class Coordinator:
         call = self.context.network.call(address, forwarded, FORWARD_TIMEOUT)
         body = await await_with_check(call, require_same_leader, TICK_SECONDS)
         return cast(Reply, get_reply_decoder(type(request)).decode(body))
+
+    async def poll_version(self, request: PollVersion) -> VersionPoll:
+        poll = await self.reader.poll_version(request)
+        return replace(poll, is_pull_complete=self._link.is_pull_complete)
 
     async def _get_server_set(self, request: GetServerSet) -> ServerSet:
         return self.blobs.server_set

@@ -98,6 +98,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
 
     speed is the leader's estimate of a worker's throughput. The worker keeps it for later leaders.
     is_needed means that a job still has blocks on the node, which therefore should not stop yet.
+    is_pull_complete, which only coordinators get, is that of Membership.
     """
 
     interval_seconds: float
@@ -107,6 +108,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
     cluster_id: str
     speed: float | None = None
     is_needed: bool = False
+    is_pull_complete: bool = False
 
 
 class LeaderRedirect(msgspec.Struct, frozen=True, tag=True):

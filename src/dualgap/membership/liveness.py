@@ -17,6 +17,8 @@ NORMAL_DELAY_SECONDS = 0.02
 DELAY_HALF_LIFE_SECONDS = 10.0
 IDLE_ABSENCE_SECONDS = 2.0
 MAX_BACKOFF_EXPONENT = 4
+# The remaining pulls, such as those of slow workers, leave the servers' links nearly idle.
+MIN_PULLED_FRACTION = 0.9
 
 
 @dataclass
@@ -108,6 +110,12 @@ class Membership:
 
     def list_members(self, role: Role) -> list[Member]:
         return [member for member in self.members.values() if member.identity.role == role]
+
+    def is_pull_complete(self) -> bool:
+        """Tell whether tasks are running, of which nearly all have their model."""
+        workers = filter(self.is_live, self.list_members("worker"))
+        has_model = [len(item.seconds) > 1 for member in workers for item in member.load.progress]
+        return sum(has_model) > MIN_PULLED_FRACTION * len(has_model)
 
     def list_recent_members(self, role: Role, seconds: float) -> list[Member]:
         """Return the undrained members that have sent a heartbeat within the last seconds."""

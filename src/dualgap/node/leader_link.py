@@ -132,6 +132,7 @@ class LeaderLink:
         self._confirmations = Notifier()
         self._unanswered_counts: dict[str, int] = {}
         self.running_jobs = RunningJobs()
+        self.is_pull_complete = False
         self._speed: float | None = None
         self._poll_seconds = 0.0
         # A number in [0, 1) that spreads the polls of different nodes over time.
@@ -406,6 +407,7 @@ class LeaderLink:
             self._leader_address, self._has_leader, self._version_error = address, True, None
             self.record_running_jobs(reply.running_jobs)
             self._speed, self._is_needed = reply.speed, reply.is_needed
+            self.is_pull_complete = reply.is_pull_complete
             if heartbeat.block_keys is not None and not unanswered_count:
                 self._reported_keys = heartbeat.block_keys
             elif reply.server_set is not None or unanswered_count:

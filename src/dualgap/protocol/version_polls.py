@@ -9,10 +9,14 @@ from dualgap.transport.calls import Request
 
 class VersionPoll(msgspec.Struct, frozen=True):
     """pending_weights is the WeightIndex of a warm start's head, which its running pass may
-    certify with another intercept. It is no version, and must not be served."""
+    certify with another intercept. It is no version, and must not be served.
+
+    is_pull_complete means that the workers have their model, so a download does not delay them.
+    """
 
     version: Version
     pending_weights: Digest | None = None
+    is_pull_complete: bool = False
 
 
 class PollVersion(Request[VersionPoll], frozen=True):

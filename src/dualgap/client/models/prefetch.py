@@ -8,7 +8,8 @@ from dualgap.checkpoints.weight_loader import READ_TIMEOUT, BaseWeights, WeightL
 from dualgap.client.session.connection import Connection
 from dualgap.errors import DualgapError
 from dualgap.model.sparse_weights import SparseWeights
-from dualgap.runtime.concurrency import start_shared_task
+from dualgap.protocol.version_polls import VersionPoll
+from dualgap.runtime.concurrency import has_task_failed, start_shared_task
 from dualgap.runtime.parallel import count_cores
 from dualgap.storage.digests import Digest
 from dualgap.storage.placement import GetServerSet
@@ -33,14 +34,15 @@ class WeightPrefetch:
         self._index: WeightIndex | None = None
         self._task: asyncio.Task[SparseWeights] | None = None
 
-    def record_poll(self, digest: Digest | None, base: BaseWeights | None) -> None:
-        """Start at the second poll that names digest, when the workers have pulled their model."""
+    def record_poll(self, poll: VersionPoll, base: BaseWeights | None) -> None:
+        """Start a download, or repeat a failed one, once the workers have pulled their model."""
         # A smaller model loads at once.
         is_large = base and base.weights.nonzero_count >= weight_loader.MIN_KERNEL_WEIGHT_COUNT
-        if digest != self._digest:
+        if (digest := poll.pending_weights) != self._digest:
             self._discard_weights()
             self._digest = digest
-        elif digest and base and is_large and not self._task:
+        is_missing = self._task is None or has_task_failed(self._task)
+        if digest and base and is_large and is_missing and poll.is_pull_complete:
             self._task = start_shared_task(self._load_weights(digest, base))
 
     def _discard_weights(self) -> None:

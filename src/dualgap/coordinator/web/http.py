@@ -182,7 +182,9 @@ def add_routes(application: web.Application, coordinator: Coordinator) -> None:
     router.add_handler(
         api.GetVersion, lambda item: measure(reader.get_version(item)), Access.READER
     )
-    router.add_handler(PollVersion, lambda item: measure(reader.poll_version(item)), Access.READER)
+    router.add_handler(
+        PollVersion, lambda item: measure(coordinator.poll_version(item)), Access.READER
+    )
     add_dashboard_routes(application, coordinator)
     handlers = HttpApi(coordinator, metrics)
     application.add_routes(
