@@ -14,14 +14,14 @@ from dualgap.runtime.tasks import TaskCache, TaskSet
 from dualgap.server.model_service import ModelService
 from dualgap.server.shard_host import ShardHost, StoredState
 from dualgap.storage.digests import Digest
-from dualgap.training.manifest import Plan, ShardParts
+from dualgap.training.manifest import ShardParts
 from dualgap.training.memory import (
     compute_set_capacity,
     estimate_shard_bytes,
     require_memory,
     select_evicted_jobs,
 )
-from dualgap.training.messages import ShardName, ShardReference
+from dualgap.training.messages import ShardName, ShardPlan, ShardReference
 
 
 @dataclass(eq=False)
@@ -34,7 +34,7 @@ class _Job:
     last_request_id: AttemptId = (0, 0)
     use_time: float = 0.0
     shard_bytes: float = 0.0
-    plans: TaskCache[Digest, Plan] = field(default_factory=lambda: TaskCache(1))
+    plans: TaskCache[Digest, ShardPlan] = field(default_factory=lambda: TaskCache(1))
     hosts: dict[int, ShardHost] = field(default_factory=dict)
     last_states: dict[int, StoredState] = field(default_factory=dict)
     continued_parts: set[ShardParts] = field(default_factory=set)
@@ -63,10 +63,13 @@ class JobShards:
                 if get_loop_time() > job.use_time + IDLE_SECONDS:
                     job.release_hosts()
 
+    def add_plan(self, attempt_id: AttemptId, digest: Digest, plan: ShardPlan) -> None:
+        self._open_job(attempt_id, digest).plans.put_result(digest, plan)
+
     async def get_host(self, attempt_id: AttemptId, shard: ShardName | ShardReference) -> ShardHost:
         job, blobs = self._open_job(attempt_id, shard.plan), self._link.blobs
         if shard.shard_index not in job.hosts:
-            read_plan = partial(blobs.get_record, shard.plan, Plan, RECORD_TIMEOUT)
+            read_plan = partial(blobs.get_record, shard.plan, ShardPlan, RECORD_TIMEOUT)
             with TaskSet() as tasks:
                 plan_read = tasks.start_task(job.plans.get_result(shard.plan, read_plan))
                 if isinstance(shard, ShardName):
@@ -90,7 +93,7 @@ class JobShards:
         job.last_request_id, job.use_time = max(job.last_request_id, attempt_id), get_loop_time()
         return job
 
-    def _add_host(self, attempt_id: AttemptId, shard: ShardReference, plan: Plan) -> _Job:
+    def _add_host(self, attempt_id: AttemptId, shard: ShardReference, plan: ShardPlan) -> _Job:
         job, index = self._open_job(attempt_id, shard.plan), shard.shard_index
         if index not in job.hosts:
             last_state = job.last_states.pop(index, None) or self._take_last_state(shard)

@@ -1,6 +1,7 @@
 """What a server's shards share to serve workers: feature sets, manifests and threads."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -8,7 +9,7 @@ import msgspec
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
 from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
-from dualgap.runtime.concurrency import run_blocking, run_blocking_if
+from dualgap.runtime.concurrency import Result, run_blocking
 from dualgap.runtime.tasks import TaskCache
 from dualgap.solver.exchange.feature_sets import MAX_INLINE_FEATURE_COUNT, Announcement
 from dualgap.solver.exchange.model_source import ModelSource
@@ -35,7 +36,7 @@ class ModelService:
         self._manifests = TaskCache[Digest, _ManifestShards](_CACHED_MANIFEST_COUNT)
         self._references = TaskCache[tuple[AttemptId, int], ShardReference](_CACHED_REFERENCE_COUNT)
         self.sets = FeatureSetCache(compute_set_capacity(context.memory_byte_count, 0))
-        # A step wakes the pulls of all workers. Storing its state must not queue behind them.
+        # All workers send their sets and pulls at once. A sum or a step must not queue behind them.
         self._threads = asyncio.Semaphore(context.thread_count + 1)
 
     def add_reference(self, parent_id: AttemptId, reference: ShardReference) -> None:
@@ -55,15 +56,18 @@ class ModelService:
         if (features := self.sets.find_set(announcement)) is None:
             parent = self.sets.get_parent(announcement)
             count = count_integers(announcement.added) + (parent.feature_count if parent else 0)
-            is_large = count > MAX_INLINE_FEATURE_COUNT
-            features = await run_blocking_if(is_large, AnnouncedSet, announcement, parent)
+            features = await self._run_codec(count, partial(AnnouncedSet, announcement, parent))
             self.sets.add_set(announcement, features)
         return features
 
     async def select_model(
         self, source: ModelSource, query: ModelQuery, features: AnnouncedSet
     ) -> ModelSelection:
-        if source.count_work(query, features) <= MAX_INLINE_FEATURE_COUNT:
-            return source.select_model(query, features)
+        count = source.count_work(query, features)
+        return await self._run_codec(count, partial(source.select_model, query, features))
+
+    async def _run_codec(self, feature_count: int, function: Callable[[], Result]) -> Result:
+        if feature_count <= MAX_INLINE_FEATURE_COUNT:
+            return function()
         async with self._threads:
-            return await run_blocking(source.select_model, query, features)
+            return await run_blocking(function)

@@ -21,12 +21,13 @@ from dualgap.solver.shard.state import (
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import compute_digest
-from dualgap.training.manifest import Plan, ShardParts
+from dualgap.training.manifest import ShardParts
 from dualgap.training.messages import (
     ApplyStep,
     PullBase,
     PullModel,
     PushUpdate,
+    ShardPlan,
     ShardReference,
     StoredShard,
     SumUpdates,
@@ -47,7 +48,7 @@ class ShardHost:
         context: NodeContext,
         blobs: BlobClient,
         models: ModelService,
-        plan: Plan,
+        plan: ShardPlan,
         shard_index: int,
         last_state: StoredState | None,
     ) -> None:

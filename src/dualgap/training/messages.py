@@ -241,13 +241,22 @@ class ResendUpdate(Request[None], frozen=True):
     address: str
 
 
+class ShardPlan(msgspec.Struct, frozen=True):
+    """The fields of a Plan that a server needs. Decoding its partitions would stall the loop."""
+
+    problem: Problem
+    starting_weights: Digest | None = None
+
+
 class OpenShards(Request[None], frozen=True):
     """Leader to server: load its shards of a base that no step of this job's runner has given.
 
-    Nobody waits for the reply. Without this, all servers would read the manifest from three.
+    Nobody waits for the reply. Without this, all servers would read the manifest and the plan
+    from three.
     """
 
     attempt_id: AttemptId
+    plan: ShardPlan
     shards: tuple[ShardReference, ...]
 
 

@@ -111,7 +111,7 @@ class JobRunner:
             plan.problem.is_warm * term.worker_history.round_seconds.get(job.options.model, 0.0),
         )
         self.workers = WorkerPool(term, slot, plan, manifest, table, cached_groups, self._timing)
-        self._shards = ShardPool(term, slot, self._timing, plan.problem, job.options.model)
+        self._shards = ShardPool(term, slot, self._timing, plan, job.options.model)
         self._feedback = term.open_feedback(
             job.options.job_id, JobFeedback(manifest.plan, plan.problem, table.current_count)
         )

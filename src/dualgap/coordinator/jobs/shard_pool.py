@@ -18,11 +18,10 @@ from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.exchange.selections import compute_model_digest
-from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import WEIGHTS_PART
 from dualgap.storage.digests import Digest
 from dualgap.training.attempt import Attempt
-from dualgap.training.manifest import Manifest, ShardParts
+from dualgap.training.manifest import Manifest, Plan, ShardParts
 from dualgap.training.memory import (
     compute_shard_capacity,
     estimate_shard_bytes,
@@ -31,6 +30,7 @@ from dualgap.training.memory import (
 from dualgap.training.messages import (
     OpenShards,
     ResendUpdate,
+    ShardPlan,
     ShardReference,
     ShardServers,
     StoredShard,
@@ -83,9 +83,8 @@ class ShardPool:
     workers' feature sets in memory.
     """
 
-    def __init__(
-        self, term: Term, slot: JobSlot, timing: Timing, problem: Problem, model: str
-    ) -> None:
+    def __init__(self, term: Term, slot: JobSlot, timing: Timing, plan: Plan, model: str) -> None:
+        self._plan = ShardPlan(problem := plan.problem, plan.starting_weights)
         self._term, self._timing, self._shard_count = term, timing, problem.shard_count
         self._slot, self._problem, self._model = slot, problem, model
         # Since when the live servers have lacked the memory for the shards.
@@ -183,7 +182,7 @@ class ShardPool:
         for server, reference in zip(self._servers, self._references, strict=True):
             shards[server.address].append(reference)
         for address, references in shards.items():
-            request = OpenShards(request_id, tuple(references))
+            request = OpenShards(request_id, self._plan, tuple(references))
             self._notifications.start_task(network.call(address, request, timeout))
         return request_id
 
