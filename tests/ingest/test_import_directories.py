@@ -2,7 +2,7 @@
 
 import pytest
 
-from dualgap.client.datasets import worker_sources
+from dualgap.client.datasets import worker_listings, worker_sources
 from dualgap.errors import ConflictError, InvalidInputError
 from tests.files.object_stores import bucket as bucket
 from tests.helpers import wait_until
@@ -24,20 +24,20 @@ def test_overwrite_keeps_the_partition_of_another_uri(uri_workers, bucket):
 
 
 def test_object_that_is_replaced_between_listings_is_refused(uri_workers, bucket, monkeypatch):
-    async def list_around_replacement(*arguments):
-        earlier = [item for item in await list_all_files(*arguments) if item[0].node_id == "a"]
+    async def list_around_replacement(connection, workers, *arguments):
+        first, others = ([x for x in workers if (x.node_id == "a") == y] for y in (True, False))
+        earlier = await fetch_listings(connection, first, *arguments)
         bucket.put_objects({"first/logs/hour-1": format_rows(6)})
-        later = [item for item in await list_all_files(*arguments) if item[0].node_id != "a"]
-        return earlier + later
+        return earlier + await fetch_listings(connection, others, *arguments)
 
     def has_read_key():
         uri_workers.import_files(**OVERWRITE)
         return uri_workers.client.get_dataset("logs").partitions[0].paths[0].read_key
 
     wait_until(has_read_key)
-    list_all_files = worker_sources._list_all_files
+    fetch_listings = worker_listings._fetch_listings
     with monkeypatch.context() as patch:
-        patch.setattr(worker_sources, "_list_all_files", list_around_replacement)
+        patch.setattr(worker_listings, "_fetch_listings", list_around_replacement)
         with pytest.raises(InvalidInputError, match="hour-1 was modified during the import"):
             uri_workers.import_files(**OVERWRITE)
     assert uri_workers.import_files(**OVERWRITE) == [6, 7]

@@ -8,6 +8,7 @@ from dualgap.lake.snapshots import TableListing
 from dualgap.protocol.records import Partition
 from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.schema.specification import ReadOptions
+from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Request
 
 
@@ -35,10 +36,26 @@ class FileListing(msgspec.Struct, frozen=True):
     directory_key: int = 0
 
 
-class ListWorkerFiles(Request[FileListing | None], frozen=True):
+class ChunkedListing(msgspec.Struct, frozen=True):
+    """digests are those of the encoded chunks of a FileListing, and chunks has some of them.
+
+    The first is the FileListing without files and directory_key. Each other is a list of files.
+    """
+
+    digests: tuple[Digest, ...]
+    chunks: dict[Digest, bytes]
+    directory_key: int
+
+    def select_chunks(self, digests: frozenset[Digest]) -> "ChunkedListing":
+        chunks = {digest: self.chunks[digest] for digest in digests.intersection(self.chunks)}
+        return msgspec.structs.replace(self, chunks=chunks)
+
+
+class ListWorkerFiles(Request[ChunkedListing | None], frozen=True):
     """Each path is a file or directory, relative to the import directory or absolute within it.
 
-    Only the worker node_id answers, because another can have taken its address.
+    Only the worker node_id answers, because another can have taken its address. The reply has only
+    the chunks of requested_digests, which may change between the requests of one operation.
     """
 
     has_idle_timeout = True
@@ -47,6 +64,7 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
     paths: tuple[str, ...]
     node_id: str
     snapshot_id: int | None = None
+    requested_digests: frozenset[Digest] = frozenset()
 
 
 class DescribeWorkerFiles(Request[list[SourceDescription] | None], frozen=True):

@@ -5,6 +5,7 @@ from collections import defaultdict
 from pathlib import Path, PurePosixPath
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from dualgap.errors import InvalidInputError, PermissionDeniedError
@@ -12,7 +13,10 @@ from dualgap.files.listing import list_files, require_unmoved, select_distinct_f
 from dualgap.files.locations import Location, RemotePath, parse_location
 from dualgap.ingest.import_planning import compute_file_key
 from dualgap.ingest.source_files import inspect_file
-from dualgap.operations.import_requests import FileListing, ListedFile
+from dualgap.operations.import_requests import ChunkedListing, FileListing, ListedFile
+from dualgap.storage.digests import compute_digest
+
+MEAN_CHUNK_FILE_COUNT = 256
 
 
 def locate_path(root: Any, name: str) -> Location:
@@ -64,6 +68,19 @@ def create_listing(directory: Location, names: tuple[str, ...]) -> FileListing:
     empty_paths = tuple(name for name, found in zip(names, listing, strict=True) if not found)
     is_remote, key = isinstance(root, RemotePath), _compute_directory_key(root)
     return FileListing(tuple(files), named_paths, empty_paths, is_remote, directory_key=key)
+
+
+def split_listing(listing: FileListing) -> ChunkedListing:
+    """A file's name decides whether it ends a chunk, so one differing file changes one chunk."""
+    groups: list[list[ListedFile]] = [[]]
+    for listed in listing.files:
+        groups[-1].append(listed)
+        if compute_file_key(listed.resolved) % MEAN_CHUNK_FILE_COUNT == 0:
+            groups.append([])
+    header = replace(listing, files=(), directory_key=0)
+    encoded = map(msgspec.msgpack.encode, [header, *filter(None, groups)])
+    chunks = {compute_digest(chunk): chunk for chunk in encoded}
+    return ChunkedListing(tuple(chunks), chunks, listing.directory_key)
 
 
 def _compute_directory_key(root: Location) -> int:

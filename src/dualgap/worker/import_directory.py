@@ -29,6 +29,7 @@ from dualgap.ingest.parser_pool import (
 from dualgap.lake.tables import find_table_format
 from dualgap.node.context import NodeContext
 from dualgap.operations.import_requests import (
+    ChunkedListing,
     DescribeWorkerFiles,
     FileListing,
     HashWorkerFile,
@@ -42,7 +43,7 @@ from dualgap.rows.packed.dictionary import SampleCounts
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.stored_blocks import BlockReader
-from dualgap.worker.file_listing import create_listing, locate_path
+from dualgap.worker.file_listing import create_listing, locate_path, split_listing
 
 READ_TIMEOUT = 60.0
 # A larger part always gets several threads, or the last one would leave most cores idle for long.
@@ -60,7 +61,11 @@ class ImportDirectory:
         self._pool: ParserPool | None = None
         self._operation_count = 0
 
-    async def list_files(self, request: ListWorkerFiles) -> FileListing:
+    async def list_files(self, request: ListWorkerFiles) -> ChunkedListing:
+        """Return all chunks."""
+        return await run_blocking(split_listing, await self._create_listing(request))
+
+    async def _create_listing(self, request: ListWorkerFiles) -> FileListing:
         context = self._context
         if request.node_id != context.node_id:
             raise UnavailableError(f"worker {context.node_id} has its address {context.address}")

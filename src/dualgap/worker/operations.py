@@ -16,6 +16,7 @@ from dualgap.operations.audit_tasks import AuditTasks
 from dualgap.operations.block_groups import RETRY_TIMEOUT
 from dualgap.operations.evaluation_tasks import evaluate_blocks
 from dualgap.operations.import_requests import (
+    ChunkedListing,
     DescribeWorkerFiles,
     HashWorkerFile,
     ImportWorkerFile,
@@ -73,7 +74,6 @@ def add_operation_handlers(
         shared.open_blocks.packed_blocks,
     )
     handlers: dict[Any, _Handler] = {
-        ListWorkerFiles: files.list_files,
         DescribeWorkerFiles: files.describe_files,
         HashWorkerFile: files.hash_file,
         SampleWorkerFile: files.sample_file,
@@ -88,6 +88,11 @@ def add_operation_handlers(
     for request_type, handler in handlers.items():
         context.router.add_handler(request_type, partial(poll_operation, handler), Access.OPERATOR)
 
+    async def poll_listing(request: ListWorkerFiles) -> ChunkedListing | None:
+        listing: ChunkedListing | None = await poll_operation(files.list_files, request)
+        return listing and listing.select_chunks(request.requested_digests)
+
+    context.router.add_handler(ListWorkerFiles, poll_listing, Access.OPERATOR)
     selections = SelectionTasks(context, blobs, block_cache)
 
     async def filter_blocks(request: FilterBlocks) -> Any:

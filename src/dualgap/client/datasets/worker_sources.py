@@ -1,52 +1,59 @@
 """Sources that workers read from their own disks. No row passes through the client."""
 
 import dataclasses
+import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import pairwise, starmap
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from dualgap.client.datasets.sources import Listing, Source
 from dualgap.client.datasets.table_mirrors import get_snapshot
+from dualgap.client.datasets.worker_listings import WorkerGroup, list_cluster_files
 from dualgap.client.datasets.worker_scheduler import MAX_OPEN_FILES, WorkerScheduler
 from dualgap.client.session.connection import Connection
-from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.files.locations import AnyLocation, format_location, sort_naturally
 from dualgap.ingest.file_parts import FilePart, write_file
 from dualgap.ingest.import_planning import (
     PartitionPlan,
     SourceDescription,
     SourceFile,
-    identify_data_files,
     recall_descriptions,
 )
 from dualgap.ingest.source_columns import unify_descriptions
-from dualgap.lake.snapshots import TableListing
 from dualgap.operations.import_requests import (
     DescribeWorkerFiles,
-    FileListing,
     HashWorkerFile,
     ImportWorkerFile,
     ImportWorkerPart,
     ListedFile,
-    ListWorkerFiles,
     SampleWorkerFile,
 )
-from dualgap.operations.worker_calls import create_operation_id, run_operation
+from dualgap.operations.worker_calls import create_operation_id
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import MAX_RECORDED_WORKERS, FilePath, Partition
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.runtime.concurrency import gather_results
-from dualgap.runtime.retries import retry_unavailable
 from dualgap.schema.specification import ReadOptions
 
 MAX_BATCH_FILE_COUNT, MAX_SMALL_FILE_BYTES = 64, 2**20
 # Relays cost the servers CPU time, so workers with an average share should not use them.
 RELAY_MARGIN = 0.8
-ABSENT_WORKER_REMEDY = "drain the worker to import without its files"
+
+
+class _Holders(NamedTuple):
+    """The workers that have a file, and the index of the one that reads it."""
+
+    group: WorkerGroup
+    reader_index: int
+
+    def list_workers(self) -> list[NodeStatus]:
+        workers = self.group.workers
+        return [*workers[self.reader_index :], *workers[: self.reader_index]]
 
 
 class WorkerFiles:
@@ -70,17 +77,15 @@ class WorkerFiles:
 
         Copies with one name on several workers are one source.
         """
-        listings, table = await self._list_files()
+        listings = await list_cluster_files(self._connection, self._paths, self._snapshot_id)
+        headers, table = listings.headers, listings.table
         snapshot = get_snapshot(table, self._snapshot_id)
         named_paths = {
-            path: frozenset(form for _, item in listings for form in item.named_paths.get(path, ()))
+            path: frozenset(form for item in headers for form in item.named_paths.get(path, ()))
             for path in self._paths
         }
-        empty_paths = sorted(
-            set(self._paths).intersection(*(item.empty_paths for _, item in listings))
-        )
-        keys = {listed: listed.file.compute_key() for _, item in listings for listed in item.files}
-        directory_keys = {worker.node_id: item.directory_key for worker, item in listings}
+        empty_paths = sorted(set(self._paths).intersection(*(item.empty_paths for item in headers)))
+        keys = {listed: listed.file.compute_key() for listed in listings.files}
         expired = {key: listed for listed, key in keys.items() if key in expired_keys}
 
         async def inspect_files(
@@ -98,15 +103,16 @@ class WorkerFiles:
             [FilePath(listed.resolved, listed.aliases, ()) for listed in expired.values()],
             lambda path: path.workers is not None,
             inspect_files,
-            directory_keys,
+            listings.directory_keys,
         )
-        if not (locations := _assign_workers(listings, expired_keys)):
+        current = {listed: x for listed, x in listings.files.items() if keys[listed] not in expired}
+        if not (locations := _assign_workers(current)):
             return listing
         if options != self._options:
             self._options, self._descriptions = options, {}
 
         async def describe_files(batch: list[ListedFile]) -> None:
-            files, workers = [listed.file for listed in batch], locations[batch[0]]
+            files, workers = [listed.file for listed in batch], locations[batch[0]].list_workers()
             # One worker's link would take longer for a file than all workers take to import it.
             piece_count = round(len(workers) * files[0].byte_count / max(1, new_byte_count))
             request = DescribeWorkerFiles(create_operation_id(), files, options, piece_count > 1)
@@ -118,7 +124,7 @@ class WorkerFiles:
         known = recall_descriptions((listed.file for listed in locations), options, stored)
         known = {file: replace(item, name=file.name) for file, item in known.items()}
         known |= self._descriptions
-        for file in _list_conflicting_files(listings):
+        for file in _list_conflicting_files(listings.files):
             known.pop(file, None)  # Describing the outdated version fails the import.
         new = {key: item for key, item in locations.items() if key.file not in known}
         new_byte_count = sum(listed.file.byte_count for listed in new)
@@ -132,73 +138,47 @@ class WorkerFiles:
         descriptions, unified_options = unify_descriptions(
             [known[group[0].file] for group in groups], options
         )
-        remote_ids = {worker.node_id for worker, item in listings if item.is_remote}
 
         def create_paths(listed: ListedFile) -> Iterator[FilePath]:
             """Workers that mount one file system at different paths have different keys."""
-            node_ids = defaultdict[int, list[str]](list)
-            for worker in locations[listed]:
-                node_ids[directory_keys[worker.node_id]].append(worker.node_id)
-            for key, ids in sorted(node_ids.items()):
-                is_remote = not remote_ids.isdisjoint(ids)
+            holders = locations[listed].group
+            for key, (ids, is_remote) in holders.directories.items():
                 yield FilePath(
                     listed.resolved,
                     listed.aliases,
-                    () if is_remote or len(ids) > MAX_RECORDED_WORKERS else tuple(ids),
+                    () if is_remote or len(ids) > MAX_RECORDED_WORKERS else ids,
                     known[listed.file].content_digest,
                     read_key=known[listed.file].read_key,
                     directory_key=key,
-                    is_shared=is_remote or len(locations[listed]) > 1,
+                    is_shared=is_remote or len(holders.workers) > 1,
                 )
 
         def create_source(group: list[ListedFile], description: SourceDescription) -> Source:
-            file = group[0].file
+            file, list_workers = group[0].file, locations[group[0]].list_workers
 
             async def count_sample(start: int, row_count: int) -> SampleCounts:
                 def create_request() -> SampleWorkerFile:
                     operation_id = create_operation_id()
                     return SampleWorkerFile(operation_id, file, unified_options, start, row_count)
 
-                readers = [(locations[group[0]], create_request)]
+                readers = [(list_workers(), create_request)]
                 counts: SampleCounts = await self._scheduler.run_on_any_worker("sample", readers)
                 return counts
 
             async def write_partition(plan: PartitionPlan, _: Dictionary) -> Partition:
                 if plan.source.part_count > 1:
-                    holders = [(item.file, locations[item]) for item in group]
+                    holders = [(item.file, locations[item].list_workers()) for item in group]
                     return await self._write_parts(holders, unified_options, plan)
                 request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
-                partition: Partition = await self._run_operation(locations[group[0]], request)
+                partition: Partition = await self._run_operation(list_workers(), request)
                 return partition
 
             paths = _merge_local_copies(path for listed in group for path in create_paths(listed))
-            file_keys = tuple(listed.file.compute_key() for listed in group)
+            file_keys = tuple(map(keys.__getitem__, group))
             return Source(description, count_sample, write_partition, paths, file_keys)
 
         sources = list(map(create_source, groups, descriptions))
         return dataclasses.replace(listing, sources=sources)
-
-    async def _list_files(self) -> tuple[list[tuple[NodeStatus, FileListing]], TableListing | None]:
-        """Each worker that has a table reads its log, so that a differing copy is noticed."""
-        listings = await _list_all_files(self._connection, self._paths, self._snapshot_id)
-        tables = [listing.table for _, listing in listings if listing.table]
-        if (
-            len({table.snapshot.table_id for table in tables})
-            == 1
-            < len(set(map(_get_key, tables)))
-        ):
-            snapshot_id = tables[0].snapshot.snapshot_id  # A writer may have committed meanwhile.
-            listings = await _list_all_files(self._connection, self._paths, snapshot_id)
-            tables = [listing.table for _, listing in listings if listing.table]
-        if not tables:
-            return listings, None
-        if len(set(map(_get_key, tables))) > 1 or any(listing.files for _, listing in listings):
-            raise InvalidInputError(
-                f"the workers have different tables or files at {self._paths[0]!r}; import each "
-                "table into a dataset of its own"
-            )
-        files = tuple(ListedFile(file, file.name, ()) for file in identify_data_files(tables[0]))
-        return [(node, replace(x, files=files)) for node, x in listings if x.table], tables[0]
 
     async def _hash_chunks(
         self,
@@ -246,17 +226,14 @@ class WorkerFiles:
         return await write_file(self._connection.blobs, plan, write_part)
 
 
-def _get_key(table: TableListing) -> object:
-    return table.snapshot.get_key(), table.schema.key, tuple(file.key for file in table.files)
-
-
-def _list_conflicting_files(listings: Sequence[tuple[NodeStatus, FileListing]]) -> list[SourceFile]:
+def _list_conflicting_files(files: Mapping[ListedFile, WorkerGroup]) -> list[SourceFile]:
     """Return the files at a path that has several fingerprints under one directory_key."""
+    path_counts = Counter(listed.resolved for listed in files)
     versions = defaultdict[tuple[int, str], set[SourceFile]](set)
-    for _, listing in listings:
-        for listed in listing.files:
-            versions[listing.directory_key, listed.resolved].add(listed.file)
-    return [file for files in versions.values() if len(files) > 1 for file in files]
+    for listed, group in files.items():
+        for key in group.directories if path_counts[listed.resolved] > 1 else ():
+            versions[key, listed.resolved].add(listed.file)
+    return [file for items in versions.values() if len(items) > 1 for file in items]
 
 
 def _merge_local_copies(paths: Iterable[FilePath]) -> tuple[FilePath, ...]:
@@ -273,67 +250,29 @@ def _merge_local_copies(paths: Iterable[FilePath]) -> tuple[FilePath, ...]:
     )
 
 
-def _assign_workers(
-    listings: Sequence[tuple[NodeStatus, FileListing]], expired_keys: frozenset[int]
-) -> dict[ListedFile, list[NodeStatus]]:
-    """Return the workers that have each file. The first reads it, which balances their loads."""
-    locations = defaultdict(list)
-    for worker, listing in listings:
-        for listed in listing.files:
-            if listed.file.compute_key() not in expired_keys:
-                locations[listed].append(worker)
-    file_counts = Counter[str]()
-    for workers in sorted(locations.values(), key=len):
-        workers.sort(key=lambda worker: file_counts[worker.node_id])
-        file_counts[workers[0].node_id] += 1
-    return locations
+def _assign_workers(files: Mapping[ListedFile, WorkerGroup]) -> dict[ListedFile, _Holders]:
+    """Each file goes to the worker that has the fewest, starting with those of small groups."""
+    group_files = defaultdict[WorkerGroup, list[ListedFile]](list)
+    for listed, group in files.items():
+        group_files[group].append(listed)
+    locations, file_counts = {}, Counter[str]()
+    for group in sorted(group_files, key=lambda group: len(group.workers)):
+        loads = sorted((file_counts[item.node_id], i) for i, item in enumerate(group.workers))
+        for listed in group_files[group]:
+            count, index = loads[0]
+            heapq.heapreplace(loads, (count + 1, index))
+            file_counts[group.workers[index].node_id] += 1
+            locations[listed] = _Holders(group, index)
+    return {listed: locations[listed] for listed in files}
 
 
-def _batch_files(locations: Mapping[ListedFile, list[NodeStatus]]) -> Iterator[list[ListedFile]]:
+def _batch_files(locations: Mapping[ListedFile, _Holders]) -> Iterator[list[ListedFile]]:
     """Group small files that the same workers have and the same one reads."""
     groups = defaultdict(list)
-    for listed, workers in locations.items():
-        groups[workers[0].node_id, frozenset(worker.node_id for worker in workers)].append(listed)
+    for listed, holders in locations.items():
+        groups[holders].append(listed)
     for group in groups.values():
         size = min(MAX_BATCH_FILE_COUNT, math.ceil(len(group) / MAX_OPEN_FILES))
         small = [listed for listed in group if listed.file.byte_count <= MAX_SMALL_FILE_BYTES]
         yield from ([listed] for listed in group if listed.file.byte_count > MAX_SMALL_FILE_BYTES)
         yield from (small[start : start + size] for start in range(0, len(small), size))
-
-
-async def _list_all_files(
-    connection: Connection, paths: tuple[str, ...], snapshot_id: int | None
-) -> list[tuple[NodeStatus, FileListing]]:
-    async def list_files(worker: NodeStatus) -> tuple[NodeStatus, FileListing]:
-        request = ListWorkerFiles(create_operation_id(), paths, worker.node_id, snapshot_id)
-        timeout = connection.retry_timeout
-        return worker, await run_operation(connection.network, [worker], request, timeout)
-
-    workers = await retry_unavailable(partial(_list_workers, connection), connection.retry_timeout)
-    while True:
-        try:
-            return await gather_results(map(list_files, workers))
-        except UnavailableError as error:
-            node_ids = {worker.node_id for worker in workers}
-            # A worker that has stopped is listed until its heartbeat expires.
-            if any(worker.is_draining or worker.import_uri_digest for worker in workers):
-                workers = await _list_workers(connection)
-            if node_ids <= {worker.node_id for worker in workers}:
-                raise UnavailableError(f"{error}; {ABSENT_WORKER_REMEDY}") from error
-
-
-async def _list_workers(connection: Connection) -> list[NodeStatus]:
-    """Return the workers that must answer, because each could hold files that no other has."""
-    nodes = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
-    listed_uris = {node.import_uri_digest for node in nodes if node.is_live} - {""}
-    workers = [
-        node
-        for node in nodes
-        if node.is_live or not (node.is_draining or node.import_uri_digest in listed_uris)
-    ]
-    if not workers:
-        raise UnavailableError("the cluster has no worker")
-    for worker in workers:
-        if not worker.address:
-            raise UnavailableError(f"{worker.node_id} is absent; {ABSENT_WORKER_REMEDY}")
-    return workers
