@@ -37,7 +37,7 @@ def list_exit_statuses(monkeypatch):
 
 
 def test_cache_miss_starts_each_process_once_and_waits_for_it(list_exit_statuses):
-    assert list_exit_statuses() == [0, 0]
+    assert list_exit_statuses() == [0, 0, 0]
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""Compiles the two largest kernels in parallel with the others.
+"""Compiles the two largest kernels, and those for stored data, in parallel with the others.
 
 `python -m dualgap.cluster.compiler_process [KERNEL]` compiles one of them, or else all kernels.
 The processes share only the kernel cache, so the failure of one costs time and nothing else.
@@ -7,6 +7,7 @@ The processes share only the kernel cache, so the failure of one costs time and 
 import os
 import subprocess
 import sys
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ from dualgap.checkpoints.weight_loader import import_weight_changes
 from dualgap.cluster.child_processes import ChildProcess, start_module
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.process_setup import exclude_unused_modules, freeze_new_objects
+from dualgap.model.sparse_weights import MAX_DENSE_FEATURE_COUNT, convert_batches
 from dualgap.rows.normalization import normalize_rows
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, count_sample
 from dualgap.rows.packed.encoder import encode_block
@@ -24,9 +26,24 @@ from dualgap.solver import warmup
 from dualgap.storage.stored_blocks import StoredBlock, decode_stored_blocks
 
 MODULE_NAME = "dualgap.cluster.compiler_process"
-KERNEL_LOADERS = {"scan": warmup.load_scan_kernel, "pass": warmup.load_pass_kernel}
-# Each of the three processes takes up to 0.4 GB.
+# Each of the four processes takes up to 0.4 GB.
 MIN_MEMORY_BYTES = 2 * 2**30
+
+
+def load_storage_kernels() -> None:
+    """Load the kernels that select rows and read their times, and those for stored weights."""
+    rows, _ = normalize_rows(np.array([0, 2]), np.array([0, 1]), np.array([1.0, 2.0]), np.ones(1))
+    block = encode_block(replace(rows, times=np.zeros(1, np.int64)), EMPTY_DICTIONARY)
+    count_sample(decode_stored_blocks([StoredBlock(memoryview(block), EMPTY_DICTIONARY)]))
+    convert_batches(MAX_DENSE_FEATURE_COUNT + 1, []).take(np.zeros(1, np.int64))
+    import_weight_changes()
+
+
+KERNEL_LOADERS = {
+    "scan": warmup.load_scan_kernel,
+    "pass": warmup.load_pass_kernel,
+    "storage": load_storage_kernels,
+}
 
 
 class _CompilerStarter(event.Listener):  # type: ignore[misc]
@@ -46,24 +63,21 @@ class _CompilerStarter(event.Listener):  # type: ignore[misc]
 
 
 def load_kernels_in_parallel() -> None:
-    """Like warmup.load_kernels. With a complete cache, it starts no process."""
+    """Load all kernels of a node. With a complete cache, it starts no process."""
     with event.install_listener("numba:compile", starter := _CompilerStarter()):
         warmup.load_block_kernels()
     for process in starter.processes:
         process.wait()
     warmup.load_round_kernels()
+    load_storage_kernels()
 
 
 def load_all_kernels() -> None:
-    """Include those of parsers, importing clients and readers, which otherwise compile on use."""
+    """Include those of parsers and importing clients, which otherwise compile on use."""
     from dualgap.ingest import parser_service
 
     load_kernels_in_parallel()
     parser_service.load_kernels()
-    rows, _ = normalize_rows(np.array([0, 2]), np.array([0, 1]), np.array([1.0, 2.0]), np.ones(1))
-    block = StoredBlock(memoryview(encode_block(rows, EMPTY_DICTIONARY)), EMPTY_DICTIONARY)
-    count_sample(decode_stored_blocks([block]))
-    import_weight_changes()
 
 
 if __name__ == "__main__":

@@ -44,8 +44,10 @@ def load_role(is_metadata: bool) -> RoleFunction:
     with freeze_new_objects():
         from dualgap.cluster.compiler_process import load_kernels_in_parallel
         from dualgap.cluster.wiring import serve_role
+        from dualgap.runtime.kernel_cache import finish_warm_up
 
         load_kernels_in_parallel()
+        finish_warm_up()
         prepare_decoders()
     return serve_role
 

@@ -22,6 +22,7 @@ from numba.core.runtime import rtsys
 logger = logging.getLogger(__name__)
 
 _CHECKSUM_SIZE = 16
+_is_warm_up_finished = False
 # A symbol has a function's name, its argument types and this id, which Numba counts from 1 in each
 # process. Two closures in the cached code of two processes could then be linked as one function.
 bytecode.FunctionIdentity._unique_ids = iter(lambda: secrets.randbits(62), None)
@@ -32,6 +33,12 @@ def enable_caching(kernel: Any, name_suffix: str = "") -> None:
         kernel._cache = _KernelCache(kernel.py_func, name_suffix)
     except RuntimeError:  # The kernel has no source file.
         _warn_of_missing_cache()
+
+
+def finish_warm_up() -> None:
+    """From now on, log each signature that a call from Python loads or compiles."""
+    global _is_warm_up_finished
+    _is_warm_up_finished = True
 
 
 class _ReadOnlyLocator(caching.InTreeCacheLocator):  # type: ignore[misc]
@@ -61,9 +68,13 @@ class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
         version = " ".join([numba.__version__, *map(str, digests)])
         name = self._impl.filename_base + name_suffix
         self._cache_file = _CodeFiles(directory, self.cache_path, name, version)
+        self._is_subroutine = bool(name_suffix)
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         """Omit the 0.15 s of imports that only a compilation needs."""
+        if _is_warm_up_finished and not self._is_subroutine:
+            name = f"{self._py_func.__module__}.{self._py_func.__name__}"
+            logger.warning("kernel_loaded_late kernel=%s signature=%r", name, str(signature))
         rtsys.initialize(context)
         code = self._load_overload(signature, context)
         if code is None:

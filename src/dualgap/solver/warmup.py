@@ -7,6 +7,7 @@ from dualgap.model.objective import Objective
 from dualgap.model.shard_layout import ShardLayout
 from dualgap.rows.sparse_rows import Rows
 from dualgap.rows.summary import summarize_rows
+from dualgap.solver.dense.algebra import solve_system
 from dualgap.solver.exchange.direct import DirectExchange
 from dualgap.solver.exchange.feature_sets import compare_sets, create_feature_set
 from dualgap.solver.exchange.model_source import host_state
@@ -61,6 +62,7 @@ def load_block_kernels() -> None:
     choose_dual_changes(problem, repair, pass_rows, np.zeros(2, np.int64), generator)
     space.collect_weights(lambda store_part: [store_part(space.slot_ranks[:1], np.full(1, 0.1))])
     _load_set_kernels()
+    solve_system(np.eye(1), np.ones(1))
 
 
 def _load_set_kernels() -> None:

@@ -268,7 +268,7 @@ class LocalModel:
         space, records = self._space, self.records
         words = records.words.reshape(space.numbering.feature_count + 1, -1)
         limb = int(records.is_wide)
-        _move_private_changes(records, space.private_ranks, space.private_slots, words[:, limb])
+        _move_private_changes(records, space.private_ranks, space.private_slots, words, limb)
         return words, limb
 
     def _set_records(self, values: _ShardValues, locations: Locations) -> bool:
@@ -309,12 +309,12 @@ def _gather_limb(source: Integers, limb: int, ranks: Indices) -> Integers:
 
 @compile_kernel(_nrt=False)
 def _move_private_changes(
-    records: SparseRecords, ranks: Indices, slots: Indices, changes: Integers
+    records: SparseRecords, ranks: Indices, slots: Indices, words: Integers, column: int
 ) -> None:
-    """ranks and slots are by private number. changes has those of the shared records."""
+    """ranks and slots are by private number. That column of words has the shared changes."""
     for number in range(1, len(ranks)):
         record = records.private[number]
-        changes[ranks[number]] += record.change
+        words[ranks[number], column] += record.change
         record.change = 0
         for limb in range(DUAL_LIMB_COUNT):
             records.slot_sums[slots[number], limb] += records.private_sums[number, limb]

@@ -140,7 +140,7 @@ def compute_plain_drifts(state: ShardState) -> Integers:
     """Return the grid indices of the drifts without the momentum of the last change of v."""
     aggregate, proximals = state.sums.compute_dual_aggregate(), (state.model.proximal,) * 2
     columns = StepColumns(state.columns.scales, state.weights, state.anchor, aggregate, aggregate)
-    shift = ColumnValues(np.zeros(0, np.int64), np.frombuffer(_NO_SHIFT.sparse))
+    shift = ColumnValues(np.zeros(0, np.int64), np.zeros(0))
     return step_shard(columns, state.weights, proximals, AnchorRule(), shift, False, 0.0)[1]
 
 
