@@ -115,7 +115,8 @@ class ShardHost:
         if attempt_id > self._attempt_id:
             base = await self._get_state(shard)
             if attempt_id > self._attempt_id:
-                self._attempt_id, self._stored, self._staged = attempt_id, None, StagedUpdates(base)
+                self._attempt_id, self._stored = attempt_id, None
+                self._staged = StagedUpdates(base, self._context.thread_count)
                 self._states = TaskCache(2)  # Releases the previous base.
                 self._states.put_result(shard, base)
                 self._base_reference = shard

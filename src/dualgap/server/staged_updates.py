@@ -1,9 +1,11 @@
 """The updates that workers have pushed to one shard in one attempt."""
 
 import asyncio
+import threading
+from collections.abc import Iterable
 
 from dualgap.errors import UnavailableError
-from dualgap.runtime.concurrency import run_blocking, start_shared_task
+from dualgap.runtime.concurrency import has_task_failed, run_blocking, start_shared_task
 from dualgap.solver.exchange.model_source import HostedState
 from dualgap.solver.exchange.set_cache import AnnouncedSet
 from dualgap.solver.parameters import ShardSums
@@ -15,31 +17,43 @@ from dualgap.training.messages import SumUpdates
 EARLY_SUM_BYTES = 2**18
 # An update of this size takes longer to sum than a thread switch, so it does not wait for a batch.
 LARGE_UPDATE_BYTES = 2**13
+# A thread then takes other work, such as the pull of a late worker.
+MAX_BATCH_BYTES = 2**22
 
 Reduction = tuple[ShardSums, ShardTransition]
 
 
 class StagedUpdates:
-    """Updates are summed as they arrive. The sum is exact, so excluded ones can be subtracted."""
+    """Updates are summed as they arrive, on up to thread_count threads.
 
-    def __init__(self, base: HostedState) -> None:
-        self.base = base
+    The sum is exact, so their order has no effect, and excluded ones can be subtracted.
+    """
+
+    def __init__(self, base: HostedState, thread_count: int) -> None:
+        self.base, self._thread_count = base, thread_count
         self.reduction: asyncio.Task[Reduction] | None = None
         self._total: UpdateSum | None = None
+        self._total_lock = threading.Lock()
         self._updates: dict[str, tuple[bytes, AnnouncedSet | None]] = {}
+        # The sizes of the updates that no thread has taken, with each large one as a whole batch.
+        self._queued_sizes: dict[str, int] = {}
+        self._queued_byte_count = 0
         self._summed_ids: set[str] = set()
-        self._unsummed_byte_count = 0
-        self._early_sum: asyncio.Task[None] | None = None
+        self._early_sums: list[asyncio.Task[None]] = []
 
     def stage_update(self, task_id: str, payload: bytes, features: AnnouncedSet | None) -> bool:
         """Return False if the attempt is closed. A duplicate has no effect."""
         if self.reduction is not None:
             return False
-        self._updates.setdefault(task_id, (payload, features))
-        is_large = len(payload) >= LARGE_UPDATE_BYTES
-        self._unsummed_byte_count += EARLY_SUM_BYTES if is_large else len(payload)
-        if self._unsummed_byte_count >= EARLY_SUM_BYTES and self._early_sum is None:
-            self._early_sum = start_shared_task(self._sum_early())
+        if task_id not in self._updates:
+            self._updates[task_id] = payload, features
+            size = EARLY_SUM_BYTES if len(payload) >= LARGE_UPDATE_BYTES else len(payload)
+            self._queued_sizes[task_id] = size
+            self._queued_byte_count += size
+        # A task that has failed stays, so that the partly updated total is never used.
+        tasks = [task for task in self._early_sums if not task.done() or has_task_failed(task)]
+        if self._queued_byte_count >= EARLY_SUM_BYTES and len(tasks) < self._thread_count:
+            self._early_sums = [*tasks, start_shared_task(self._sum_early())]
         return True
 
     async def close_attempt(self, request: SumUpdates) -> ShardSums:
@@ -49,20 +63,28 @@ class StagedUpdates:
         return (await asyncio.shield(self.reduction))[0]
 
     async def _sum_early(self) -> None:
-        while self._unsummed_byte_count >= EARLY_SUM_BYTES and self.reduction is None:
-            self._unsummed_byte_count = 0
-            await run_blocking(self._sum_updates, set(self._updates))
-        # After an exception the task stays, so that the partly updated total is never used.
-        self._early_sum = None
+        while self._queued_byte_count >= EARLY_SUM_BYTES:
+            task_ids, byte_count = [], 0
+            while self._queued_sizes and byte_count < MAX_BATCH_BYTES:
+                task_id, size = self._queued_sizes.popitem()
+                task_ids.append(task_id)
+                byte_count += len(self._updates[task_id][0])
+                self._queued_byte_count -= size
+            self._summed_ids.update(task_ids)
+            await run_blocking(self._add_updates, task_ids, 1)
 
     async def _reduce_updates(self, request: SumUpdates) -> Reduction:
-        if missing := sorted(set(request.task_ids) - self._updates.keys()):
+        included_ids = set(request.task_ids)
+        if missing := sorted(included_ids - self._updates.keys()):
             raise UnavailableError(f"the update of task {missing[0]} is not staged")
-        if self._early_sum is not None:
-            await self._early_sum
+        for task_id in self._queued_sizes.keys() - included_ids:
+            self._queued_byte_count -= self._queued_sizes.pop(task_id)
+        for task in self._early_sums:
+            await task
 
         def compute_reduction() -> Reduction:
-            total = self._sum_updates(set(request.task_ids))
+            self._add_updates(self._summed_ids - included_ids, -1)
+            total = self._add_updates(included_ids - self._summed_ids, 1)
             self._updates, self._total = {}, None
             transition = add_updates(self.base.state, total, request.proximal)
             arguments = request.absent_fraction, request.pending, request.frequent_features
@@ -70,10 +92,9 @@ class StagedUpdates:
 
         return await run_blocking(compute_reduction)
 
-    def _sum_updates(self, task_ids: set[str]) -> UpdateSum:
-        self._total = self._total or self.base.state.create_update_sum()
-        for task_id in sorted(task_ids ^ self._summed_ids):
-            sign = 1 if task_id in task_ids else -1
-            self.base.source.add_update(self._total, *self._updates[task_id], sign)
-        self._summed_ids = task_ids
-        return self._total
+    def _add_updates(self, task_ids: Iterable[str], sign: int) -> UpdateSum:
+        with self._total_lock:
+            self._total = total = self._total or self.base.state.create_update_sum()
+        for task_id in sorted(task_ids):
+            self.base.source.add_update(total, *self._updates[task_id], sign)
+        return total

@@ -1,8 +1,10 @@
 """The exact sum of the workers' updates for one shard.
 
 An update of the statistics is two limb tables, binary and valued, which are indexed by position.
+Any thread may add an update. They decode at the same time, and add in turn.
 """
 
+import threading
 from functools import cached_property
 
 from dualgap.runtime.kernels import compile_kernel
@@ -27,10 +29,13 @@ class StatisticsSum:
     def __init__(self, binary: LimbTable | None = None, valued: LimbTable | None = None) -> None:
         self.binary = TableSum(binary or create_empty_table(BINARY_LIMB_COUNT))
         self.valued = TableSum(valued or create_empty_table(VALUED_LIMB_COUNT))
+        self._lock = threading.Lock()
 
     def add_update(self, payload: Buffer, sign: int) -> None:
-        for total, table in zip((self.binary, self.valued), decode_tables(payload), strict=True):
-            total.add_table(table, sign)
+        tables = decode_tables(payload)
+        with self._lock:
+            for total, table in zip((self.binary, self.valued), tables, strict=True):
+                total.add_table(table, sign)
 
 
 class DualSum:
@@ -39,16 +44,17 @@ class DualSum:
     def __init__(self, binary: LimbTable, valued: LimbTable) -> None:
         self.binary = binary.limbs[0].copy()
         self.valued = [limb.copy() for limb in valued.limbs[:DUAL_LIMB_COUNT]]
-        self._valued_indices = valued.indices
+        self._valued_indices, self._lock = valued.indices, threading.Lock()
 
     def add_changes(self, payload: Buffer, ranks: Indices, valued: Indices, sign: int) -> None:
         """ranks has the column of each position of the update's set, and valued indexes it."""
         binary, *limbs = decode_changes(payload)
-        _add_changes(self.binary, ranks, binary, sign)
-        if len(valued):
-            valued_ranks = find_feature_ranks(self._valued_columns, ranks.take(valued))
-            for sums, limb in zip(self.valued, limbs, strict=True):
-                _add_changes(sums, valued_ranks, limb, sign)
+        with self._lock:
+            _add_changes(self.binary, ranks, binary, sign)
+            if len(valued):
+                valued_ranks = find_feature_ranks(self._valued_columns, ranks.take(valued))
+                for sums, limb in zip(self.valued, limbs, strict=True):
+                    _add_changes(sums, valued_ranks, limb, sign)
 
     @cached_property
     def _valued_columns(self) -> Numbering:
