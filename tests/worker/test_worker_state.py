@@ -137,16 +137,18 @@ def test_promises_hold_with_random_preloads_beside_other_faults(seed):
 def test_promises_hold_with_copies_in_idle_time_beside_faults(seed):
     scenario = add_event_time(generate_scenario(seed))
     constants = {
-        "worker.job.MIN_COPIED_FEATURE_COUNT": 0,
+        "worker.node.IDLE_SECONDS": 0.05,
+        "worker.job_table.IDLE_SECONDS": 0.0,
+        "solver.local.feature_space._MAX_IDLE_REMOVED_FRACTION": -1.0,
         "solver.local.feature_space._MIN_UNCACHED_BYTE_COUNT": 0,
     }
     scenario = dataclasses.replace(scenario, constants=scenario.constants | constants)
-    original = worker_solver.WorkerSolver.copy_rows
+    original = worker_solver.WorkerSolver.use_idle_time
     with mock.patch.object(
-        worker_solver.WorkerSolver, "copy_rows", autospec=True, side_effect=original
-    ) as copy_rows:
+        worker_solver.WorkerSolver, "use_idle_time", autospec=True, side_effect=original
+    ) as use_idle_time:
         Simulation(scenario).run_scenario()
-    assert copy_rows.called
+    assert use_idle_time.called
 
 
 def test_job_does_not_wait_for_a_preload():

@@ -13,7 +13,7 @@ import xxhash
 from dualgap.checkpoints.duals import DualArray, DualParent, encode_duals
 from dualgap.errors import NODE_FAULT_TYPES, DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.runtime.concurrency import Notifier, gather_results, run_blocking_if
+from dualgap.runtime.concurrency import gather_results, run_blocking_if
 from dualgap.runtime.phase_timer import PhaseTimer
 from dualgap.runtime.tasks import TaskSet
 from dualgap.solver.exchange.feature_sets import FeatureSet
@@ -43,8 +43,6 @@ from dualgap.worker.shard_exchange import Models, ShardExchange, is_large
 MAX_CHAIN_LENGTH = 12
 # Encoding the duals of fewer rows takes less time than a switch to another thread and back.
 MAX_INLINE_ROW_COUNT = 2**15
-# With fewer features, finding ranks rarely misses the cache, and the servers' step is short.
-MIN_COPIED_FEATURE_COUNT = 2**25
 Result = TypeVar("Result")
 # One backup task transfers while another computes. More would only share the link and the memory.
 MAX_RUNNING_BACKUP_COUNT = 2
@@ -74,9 +72,6 @@ class WorkerJob:
         self._preparation = TaskSet()
         self._last_control: AttemptControl | None = None
         self._backup_lock = asyncio.Lock()
-        self._backup_count, self._backup_ends = 0, Notifier()
-        # From the start of a preparation, until a model or an attempt arrives.
-        self._is_idle = False
         self._backup_slots = asyncio.Semaphore(MAX_RUNNING_BACKUP_COUNT)
 
     async def load_blocks(self, request: LoadBlocks) -> int:
@@ -115,7 +110,7 @@ class WorkerJob:
             await self._store.load_duals(groups, self._blocks)
 
     def release_results(self) -> None:
-        self._results, self._last_control, self._is_idle = {}, None, False
+        self._results, self._last_control = {}, None
         self._preparation.cancel_tasks()
 
     async def run_task(
@@ -129,19 +124,16 @@ class WorkerJob:
         store.lock = self._backup_lock
         job = WorkerJob(self._context, self._blobs, store, exchange, self.plan, self._problem)
         job._blocks = {block.block_id: block for block in request.blocks}
-        self._backup_count += 1
         try:
             async with self._backup_slots:
                 return await job.run_attempt(control)
         finally:
-            self._backup_count -= 1
-            self._backup_ends.notify_waiters()
             store.close()
 
     async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
         if control.request.phase != "pass" or not self._exchange.is_prefetching(control.request):
             self._preparation.cancel_tasks()
-        self._last_control, self._is_idle = control, False
+        self._last_control = control
         try:
             return await self._run_attempt(control, PhaseTimer(self._context.get_monotonic_time))
         except asyncio.CancelledError:
@@ -281,7 +273,6 @@ class WorkerJob:
         self, control: AttemptControl, updates: Sequence[ShardUpdate] | None
     ) -> None:
         if not (self._exchange.is_temporary or control.request.is_evaluation):
-            self._is_idle = True
             self._preparation.start_task(self._prepare_next_pass(control, updates))
 
     async def _prepare_next_pass(
@@ -307,18 +298,7 @@ class WorkerJob:
         if not (request.parameters.probes and is_large(sets)):
             apply_models = partial(self._apply_models, selected, last_updates, scale)
             prefetch = self._exchange.prefetch_models(control, sets, apply_models, not scale)
-            is_copied = sum(item.feature_count for item in sets) >= MIN_COPIED_FEATURE_COUNT
-            prepare_rows = self._copy_rows if is_copied else self._prepare_rows
-            await gather_results([prefetch, prepare_rows(selected)])
-
-    async def _copy_rows(self, selected: Selection) -> None:
-        """Prepare the rows, and copy them after any backup tasks, for which the attempt waits."""
-        await self._prepare_rows(selected)
-        while self._backup_count and self._is_idle:
-            await self._backup_ends.wait_for_notification(None)
-        async with self._store.lock:
-            if self._store.has_blocks(selected):
-                await self._store.run_solver(WorkerSolver.copy_rows, lambda: not self._is_idle)
+            await gather_results([prefetch, self._prepare_rows(selected)])
 
     async def _prepare_rows(self, selected: Selection) -> None:
         async with self._store.lock:
@@ -334,7 +314,6 @@ class WorkerJob:
         change_scale: float,
         models: Models,
     ) -> None:
-        self._is_idle = False
         async with self._store.lock:
             if self._store.has_blocks(selected):
                 arguments = self._problem, models, selected.items, last_updates, change_scale

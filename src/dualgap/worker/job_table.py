@@ -37,8 +37,10 @@ class JobTable:
         self.states: dict[Digest, JobState] = {}
         self._context, self._link, self._shared = context, link, shared
         self._closed_id: AttemptId = (0, 0)  # The newest attempt of any removed state.
+        self._load_count = 0
 
     async def open_job(self, request: LoadBlocks) -> WorkerJob:
+        self._load_count += 1
         self._link.record_running_jobs(RunningJobs(request.attempt_id, request.running_plans))
         if self._link.running_jobs.has_stopped(request.plan, request.attempt_id):
             raise UnavailableError(f"load {request.attempt_id} belongs to a job that has stopped")
@@ -69,6 +71,19 @@ class JobTable:
                 state.job.release_results()
                 if seconds >= retention_seconds:
                     state.store.close()
+
+    async def use_idle_time(self) -> None:
+        """If no job has run for IDLE_SECONDS, prepare the solvers for the next, until one loads."""
+
+        def is_awaited() -> bool:
+            return self._load_count != load_count
+
+        states, load_count = list(self.states.values()), self._load_count
+        idle_time = get_loop_time() - IDLE_SECONDS
+        if all(state.store.has_stopped() and state.use_time < idle_time for state in states):
+            for state in states:
+                if not is_awaited():
+                    await state.store.use_idle_time(is_awaited)
 
     def _create_state(self, request: LoadBlocks, keys: set[int]) -> JobState:
         context, link, plan = self._context, self._link, request.plan

@@ -128,12 +128,17 @@ class Worker:
                 rows.close_unused_blocks(rows.open_blocks.blocks)
             if rows.open_blocks.byte_count < byte_count:
                 await self._discard_rows(set())
+            if not self._has_operation():
+                await self._jobs.use_idle_time()
+
+    def _has_operation(self) -> bool:
+        return self._preload_count > 0 or self._operations.is_running()
 
     def _get_load(self) -> NodeLoad:
         free_byte_count = 0
         with contextlib.suppress(OSError):  # The disk holds only a cache.
             free_byte_count = self._disk.get_free_byte_count()
-        has_operation = self._preload_count > 0 or self._operations.is_running()
+        has_operation = self._has_operation()
         progress = filter(None, (item.tasks.get_progress() for item in self._jobs.states.values()))
         return NodeLoad(free_byte_count, True, self._is_stopping, has_operation, tuple(progress))
 

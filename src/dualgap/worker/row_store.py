@@ -1,6 +1,7 @@
 """One job's rows and duals on a worker, by Block.key. All of it is a cache of stored state."""
 
 import asyncio
+import contextlib
 import logging
 import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -157,6 +158,13 @@ class RowStore:
         async with self.lock:
             if self._solver:
                 await self.run_solver(WorkerSolver.release_memory)
+
+    async def use_idle_time(self, is_awaited: Callable[[], bool]) -> None:
+        """is_awaited is called in other threads. A failure only discards the solver."""
+        async with self.lock:
+            if self._solver and self._solver.has_idle_work():
+                with contextlib.suppress(Exception):
+                    await self.run_solver(WorkerSolver.use_idle_time, is_awaited)
 
     async def discard_solver(self) -> None:
         async with self.lock:

@@ -58,14 +58,15 @@ from dualgap.solver.local.numbering import (
     replace_by_ranks,
     sort_features,
 )
-from dualgap.solver.local.ranked_copies import create_ranked_copies, unmap_blocks
+from dualgap.solver.local.ranked_copies import RankedCopies, unmap_blocks
 
 # An addition to a record that another core has used costs 20 times as much as one to a copy.
 MAX_PRIVATE_COUNT = 2**18
 # A private feature is spread if it occurs in this many tiles for each thread of a pass.
 _TILES_PER_THREAD = 16
 # Features keep their ranks when their rows leave, until those are this fraction of the others.
-_MAX_REMOVED_FRACTION = 0.25
+# An idle worker drops them earlier, so that no job has to.
+_MAX_REMOVED_FRACTION, _MAX_IDLE_REMOVED_FRACTION = 0.25, 0.1
 # A smaller numbering stays in the L2 cache.
 _MIN_UNCACHED_BYTE_COUNT = 2**20
 StoreWeights = Callable[[Indices | slice, Floats], bool]
@@ -116,9 +117,9 @@ class FeatureSpace:
         self.blocks: dict[int, PackedBlock] = {}
         self.generation = self.reset_count = 0
         self.record_memory = ReusableMemory(threads)
-        self._reset_numberings()
+        self.reset_numberings()
 
-    def _reset_numberings(self) -> None:
+    def reset_numberings(self) -> None:
         self.numbering = self.slots = EMPTY_NUMBERING
         # The private number 0 is padding. It has no feature, and so the spare rank and slot.
         self.private_features: Indices = np.full(1, TARGET_MASK + 1, np.uint32)
@@ -128,7 +129,7 @@ class FeatureSpace:
         self._targets = Targets(self.dense_features)
         self._spread_targets: dict[int, Targets] = {}
         self._tables: dict[int, tuple[list[BlockSelection], BlockTable]] = {}
-        self._copies: dict[int, PackedBlock] = {}
+        self._copies = RankedCopies(self.dense_features, self.threads)
         self._digests: set[str] = set()
         self._unnumbered, self._uncounted = set(self.blocks), set[int]()
         self._removed_nonzero_count = 0
@@ -137,24 +138,30 @@ class FeatureSpace:
     def add_blocks(self, blocks: Mapping[int, PackedBlock]) -> None:
         self._unnumbered.update(key for key in blocks if key not in self.blocks)
         self.blocks.update(blocks)
-        self._tables, self._copies = {}, {}
+        self._copies.remove_blocks(blocks.keys())
+        self._tables = {}
 
-    def remove_blocks(self, keys: Iterable[int]) -> None:
+    def remove_blocks(self, keys: Collection[int]) -> None:
         for key in keys:
             nonzero_count = self.blocks.pop(key).header.nonzero_count
             self._removed_nonzero_count += nonzero_count * (key not in self._unnumbered)
             self._unnumbered.discard(key)
             self._uncounted.discard(key)
-        self._tables, self._copies = {}, {}
+        self._copies.remove_blocks(keys)
+        self._tables = {}
+
+    def has_removed_features(self, is_idle: bool) -> bool:
+        """Tell whether so many entries were removed that the numberings should be reset."""
+        nonzero_count = sum(block.header.nonzero_count for block in self.blocks.values())
+        fraction = _MAX_IDLE_REMOVED_FRACTION if is_idle else _MAX_REMOVED_FRACTION
+        return self._removed_nonzero_count > fraction * nonzero_count
 
     def update_numberings(self, keeps_features: bool = False) -> None:
         """Number the features of the added blocks. Those of removed blocks may be dropped."""
         if not self._unnumbered:
             return
-        nonzero_count = sum(block.header.nonzero_count for block in self.blocks.values())
-        max_removed_count = _MAX_REMOVED_FRACTION * nonzero_count
-        if self._removed_nonzero_count > max_removed_count and not keeps_features:
-            self._reset_numberings()
+        if not keeps_features and self.has_removed_features(is_idle=False):
+            self.reset_numberings()
         blocks = [block for key, block in self.blocks.items() if key in self._unnumbered]
         codes, columns = self._add_dictionaries(dict.fromkeys(item.dictionary for item in blocks))
         limit = max(int(codes.max(initial=0)), *(item.header.feature_count for item in blocks))
@@ -194,25 +201,29 @@ class FeatureSpace:
         is_spread: Flags = self._tile_counts >= _TILES_PER_THREAD * thread_count
         return is_spread | (thread_count == 1)
 
-    def copy_blocks(self, is_awaited: Callable[[], bool] = lambda: False) -> bool:
-        """Until a block is added or removed, tables have ranked copies, if those are faster.
+    def lacks_copies(self) -> bool:
+        """Tell whether copy_blocks would make passes faster."""
+        is_slow = self.numbering.words.nbytes >= _MIN_UNCACHED_BYTE_COUNT
+        return is_slow and bool(self.blocks) and not self._copies.blocks
 
-        Return whether they have. is_awaited is that of create_ranked_copies.
+    def copy_blocks(self, is_awaited: Callable[[], bool] = lambda: False) -> bool:
+        """Until the numberings are reset, tables have ranked copies, if those are faster.
+
+        Return whether they have. is_awaited is that of RankedCopies.update_blocks.
         """
         self.update_numberings()
-        is_slow = self.numbering.words.nbytes >= _MIN_UNCACHED_BYTE_COUNT
-        if is_slow and self.blocks and not self._copies:
-            arguments = self.blocks, self.numbering, self.dense_features, self.threads
-            self._tables, self._copies = {}, create_ranked_copies(*arguments, is_awaited)
-        return bool(self._copies)
+        if self.lacks_copies():
+            self._copies.update_blocks(self.blocks, self.numbering, is_awaited)
+            self._tables = {} if self._copies.blocks else self._tables
+        return bool(self._copies.blocks)
 
     def unmap_copied_blocks(self) -> None:
         """Call this after reading the originals: a fault also maps the neighbouring pages."""
-        unmap_blocks(self.blocks[key] for key in self._copies)
+        unmap_blocks(self.blocks[key] for key in self._copies.blocks)
 
     def discard_copies(self) -> None:
-        if self._copies:
-            self._tables, self._copies = {}, {}
+        self._tables = {} if self._copies.blocks else self._tables
+        self._copies.discard_blocks()
 
     def create_table(
         self, selection: Sequence[BlockSelection], thread_count: int = 1
@@ -226,7 +237,8 @@ class FeatureSpace:
             if thread_count not in self._spread_targets:
                 arguments = self.private_features, self.find_spread_features(thread_count)
                 self._spread_targets[thread_count] = Targets(self.dense_features, *arguments)
-            blocks = [(self._copies or self.blocks)[item.key] for item in selection]
+            self._update_copies()
+            blocks = [(self._copies.blocks or self.blocks)[item.key] for item in selection]
             table = create_table(blocks, selection, self._spread_targets[thread_count])
             self._tables[thread_count] = list(selection), table
         return self._tables[thread_count][1]
@@ -296,6 +308,13 @@ class FeatureSpace:
             self._digests.update(item.digest for item in added)
         self._spread_targets = {1: self._targets}
         return features[~np.isin(features, dense, kind="sort")], np.setdiff1d(columns, dense)
+
+    def _update_copies(self) -> None:
+        """Copying a block costs more than it saves in one pass, so most must have a copy."""
+        if 2 * len(self._copies.blocks) < len(self.blocks):
+            self._copies.discard_blocks()
+        elif self._copies.blocks and not self._tables:
+            self._copies.update_blocks(self.blocks, self.numbering)
 
     def _get_rows(self, keys: Collection[int]) -> TableRows:
         selection = [BlockSelection(key) for key in self.blocks if key in keys]

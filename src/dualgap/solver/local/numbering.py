@@ -126,17 +126,15 @@ def move_rows(array: NDArray[Any], old: Numbering, new: Numbering, memory: Reusa
     """
     if not old.feature_count:
         return memory.allocate_zeros((new.feature_count + 1, *array.shape[1:]), array.dtype)
-    added = _list_added_ranks(old, new, memory.threads)
-    if old.feature_count + len(added) != new.feature_count:
-        raise ValueError("the new numbering lacks features of the old one")
+    added = list_added_ranks(old, new, memory.threads)
     moved = memory.extend_array(array, new.feature_count + 1)
     _insert_rows(moved.ctypes.data, moved.strides[0], new.feature_count, added)
     moved[added] = moved[-1] = 0
     return moved
 
 
-def _list_added_ranks(old: Numbering, new: Numbering, threads: Threads) -> Indices:
-    """Return the ascending ranks in new of the features that old lacks."""
+def list_added_ranks(old: Numbering, new: Numbering, threads: Threads) -> Indices:
+    """Return the ascending ranks in the superset new of the features that old lacks."""
 
     def search_range(start: int, features: Indices) -> Indices:
         is_added = find_feature_ranks(old, features) == old.feature_count
@@ -146,9 +144,12 @@ def _list_added_ranks(old: Numbering, new: Numbering, threads: Threads) -> Indic
         return _compare_bitmaps(old.words, new.words, start, start + 8 * _RANGE_LENGTH)
 
     if old.hash_shift or new.hash_shift:
-        return np.concatenate(map_ranges(new, search_range, threads))
-    starts = range(0, len(new.words), 8 * _RANGE_LENGTH)
-    return np.concatenate(threads.map_items(compare_range, starts))
+        parts = map_ranges(new, search_range, threads)
+    else:
+        parts = threads.map_items(compare_range, range(0, len(new.words), 8 * _RANGE_LENGTH))
+    if old.feature_count + sum(map(len, parts)) != new.feature_count:
+        raise ValueError("the new numbering lacks features of the old one")
+    return np.concatenate(parts)
 
 
 @compile_inline_kernel

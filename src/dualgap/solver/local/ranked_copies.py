@@ -1,13 +1,16 @@
 """Copies of blocks whose uncoded features are replaced by their ranks in a numbering.
 
 Finding a rank misses the cache and the TLB, which a copy does once instead of in every pass. A rank
-never exceeds its feature, so every array keeps its width.
+never exceeds its feature, so every array keeps its width. When the numbering grows, the ranks are
+shifted in place, which costs less than finding them in one pass (journal/surviving-copies.md).
 """
 
 import copy
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import mmap
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import pairwise, starmap
 from operator import attrgetter
+from typing import Any
 
 import numpy as np
 
@@ -19,12 +22,24 @@ from dualgap.rows.packed.arrays import (
     unpack_array,
 )
 from dualgap.rows.packed.layout import HEADER_SIZE, MAX_WIDTH, TILE_ROW_COUNT, UNCODED
-from dualgap.runtime.intrinsics import create_pointer, get_array_address, load_word, store_word
+from dualgap.runtime.intrinsics import (
+    create_pointer,
+    get_array_address,
+    load_word,
+    move_bytes,
+    store_word,
+)
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Bytes, Indices, Integers, Records
-from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.kernels.arrays import Indices, Integers, Records, map_huge_pages
+from dualgap.solver.kernels.threads import HUGE_PAGE_SIZE, Threads
 from dualgap.solver.local.block_table import PackedBlock
-from dualgap.solver.local.numbering import Numbering, find_feature_ranks, replace_by_ranks
+from dualgap.solver.local.numbering import (
+    EMPTY_NUMBERING,
+    Numbering,
+    find_feature_ranks,
+    replace_by_ranks,
+)
+from dualgap.solver.local.rank_shifts import NO_SHIFTS, RankShifts, create_shifts, shift_ranks
 from dualgap.storage.file_maps import find_map
 
 # The columns of an array with a row for each tile. They are addresses, and a number of items.
@@ -37,49 +52,141 @@ _HEADER_FIELDS = [
 ]
 _SOURCE_TYPE = np.dtype([("address", "i8"), *_HEADER_FIELDS])
 _get_source_fields = attrgetter("address", *(f"header.{name}" for name, _ in _HEADER_FIELDS))
-# A kernel call copies about this much. With a call for each block, threads wait for the GIL.
+# A kernel call rewrites about this much. With a call for each block, threads wait for the GIL.
 _GROUP_BYTE_COUNT = 2**23
+# This many tiles stay in the L2 cache between their verification and their new checksums.
+_PART_TILE_COUNT = 64
+# Removing a block moves at most this much, and each segment wastes up to one huge page.
+_SEGMENT_BYTE_COUNT = 2**26
 # With this fraction copied, the remainder takes less time than the copies save in one pass.
 _MIN_KEPT_FRACTION = 0.5
 
 
-def create_ranked_copies(
-    blocks: Mapping[int, PackedBlock],
-    numbering: Numbering,
-    dense_features: Sequence[int],
-    threads: Threads,
-    is_awaited: Callable[[], bool] = lambda: False,
-) -> dict[int, PackedBlock]:
-    """Return no copy if a tile is corrupt, or has an uncoded entry of a dense feature, or if
-    is_awaited is true too early. The pages of the mapped originals are released.
-    """
-    is_abandoned = False
+class _Segment:
+    """blocks are in the order of their addresses, and all end before end."""
 
-    def copy_group(rows: slice) -> bool:
-        nonlocal is_abandoned
-        if is_abandoned or (starts[rows.start] < _MIN_KEPT_FRACTION * starts[-1] and is_awaited()):
-            is_abandoned = True
-            return False
-        is_copied = _copy_blocks(sources[rows], starts[rows], memory, numbering, dense_ranks)
-        unmap_blocks(blocks[key] for key in keys[rows])
-        return is_copied
+    def __init__(self, byte_count: int) -> None:
+        self._mapping = map_huge_pages(byte_count + -byte_count % HUGE_PAGE_SIZE)
+        self._memory = np.frombuffer(self._mapping, np.uint8)
+        self._address: int = self._memory.ctypes.data
+        self.blocks: dict[int, PackedBlock] = {}
+        self.end, self.has_gaps = 0, False
 
-    dense_ranks = find_feature_ranks(numbering, np.array(dense_features))
-    dense_ranks = dense_ranks[dense_ranks < numbering.feature_count]
-    # The blocks of a file are then consecutive, so its pages are mapped only once.
-    keys = sorted(blocks, key=lambda key: blocks[key].address)
-    sources = np.array([_get_source_fields(blocks[key]) for key in keys], _SOURCE_TYPE)
-    starts = np.cumsum(np.append(0, sources["byte_count"] + BUFFER_PADDING))
-    memory = np.empty(starts[-1], np.uint8)  # One allocation gets huge pages.
-    firsts = np.flatnonzero(np.diff(starts[:-1] // _GROUP_BYTE_COUNT, prepend=-1)).tolist()
-    if not all(threads.map_items(copy_group, starmap(slice, pairwise([*firsts, len(keys)])))):
-        return {}
-    copies, content, address = {}, memory.data, memory.ctypes.data
-    for key, start in zip(keys, starts.tolist(), strict=False):
-        copies[key] = block = copy.copy(blocks[key])
-        block.content = content[start : start + block.header.byte_count]
-        block.address, block.has_ranks = address + start, True
-    return copies
+    def has_room(self, block: PackedBlock) -> bool:
+        return self.end + block.header.byte_count + BUFFER_PADDING <= len(self._memory)
+
+    def append_block(self, key: int, block: PackedBlock) -> None:
+        """Point block to the next free bytes, without writing them."""
+        block.content = self._memory.data[self.end : self.end + block.header.byte_count]
+        self.blocks[key], block.address = block, self._address + self.end
+        self.end += block.header.byte_count + BUFFER_PADDING
+
+    def compact_blocks(self) -> None:
+        self.end, self.has_gaps = 0, False
+        for key, block in self.blocks.items():
+            content, address = block.content, block.address
+            self.append_block(key, block)
+            if block.address != address:
+                memoryview(block.content)[:] = content
+
+    def release_free_pages(self) -> None:
+        if (start := self.end + -self.end % HUGE_PAGE_SIZE) < len(self._memory):
+            self._mapping.madvise(mmap.MADV_DONTNEED, start)
+
+
+class RankedCopies:
+    """Added blocks take the memory of removed ones. update_blocks invalidates every table."""
+
+    def __init__(self, dense_features: Sequence[int], threads: Threads) -> None:
+        self._dense_features, self._threads = np.array(dense_features, np.uint32), threads
+        self.discard_blocks()
+
+    def discard_blocks(self) -> None:
+        self.blocks: dict[int, PackedBlock] = {}
+        self._numbering = EMPTY_NUMBERING
+        self._segments: list[_Segment] = []
+
+    def remove_blocks(self, keys: Collection[int]) -> None:
+        if removed := self.blocks.keys() & keys:
+            for segment in self._segments:
+                for key in segment.blocks.keys() & removed:
+                    del segment.blocks[key], self.blocks[key]
+                    segment.has_gaps = True
+            self._segments = [item for item in self._segments if item.blocks]
+
+    def update_blocks(
+        self,
+        originals: Mapping[int, PackedBlock],
+        numbering: Numbering,
+        is_awaited: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """Have a copy of each of originals. numbering is a superset of the last one.
+
+        No copy remains if a tile is corrupt, or has an uncoded entry of a dense feature, or if
+        is_awaited is true too early. The pages of the mapped originals are released.
+        """
+        added = {key: block for key, block in originals.items() if key not in self.blocks}
+        compacted = [segment for segment in self._segments if segment.has_gaps]
+        for segment in compacted:
+            segment.compact_blocks()
+        if self._shift_ranks(numbering) and self._add_copies(added, is_awaited):
+            for segment in compacted:
+                segment.release_free_pages()
+        else:
+            self.discard_blocks()
+
+    def _shift_ranks(self, numbering: Numbering) -> bool:
+        def shift_group(rows: slice) -> bool:
+            return _rank_blocks(sources[rows], targets[rows], numbering, no_ranks, shifts)
+
+        old, self._numbering = self._numbering, numbering
+        if not self.blocks or old.feature_count == numbering.feature_count:
+            return True
+        sources, groups = _list_sources(self.blocks.values())
+        targets, no_ranks = sources["address"].copy(), np.zeros(0, np.uint32)
+        shifts = create_shifts(old, numbering, self._threads)
+        return all(self._threads.map_items(shift_group, groups))
+
+    def _add_copies(
+        self, originals: Mapping[int, PackedBlock], is_awaited: Callable[[], bool]
+    ) -> bool:
+        is_abandoned = False
+
+        def copy_group(rows: slice) -> None:
+            nonlocal is_abandoned
+            if rows.start < _MIN_KEPT_FRACTION * len(keys) and is_awaited():
+                is_abandoned = True
+            if not is_abandoned:
+                arguments = sources[rows], targets[rows], self._numbering, dense_ranks, NO_SHIFTS
+                if not _rank_blocks(*arguments):
+                    is_abandoned = True
+                unmap_blocks(originals[key] for key in keys[rows])
+
+        dense_ranks = find_feature_ranks(self._numbering, self._dense_features)
+        dense_ranks = dense_ranks[dense_ranks < self._numbering.feature_count]
+        # The blocks of a file are then consecutive, so its pages are mapped only once.
+        keys, index = sorted(originals, key=lambda key: originals[key].address), 0
+        for key in keys:
+            self.blocks[key] = block = copy.copy(originals[key])
+            block.has_ranks = True
+            while index < len(self._segments) and not self._segments[index].has_room(block):
+                index += 1
+            if index == len(self._segments):
+                byte_count = block.header.byte_count + BUFFER_PADDING
+                self._segments.append(_Segment(max(_SEGMENT_BYTE_COUNT, byte_count)))
+            self._segments[index].append_block(key, block)
+        sources, groups = _list_sources(map(originals.__getitem__, keys))
+        targets = np.array([self.blocks[key].address for key in keys], np.int64)
+        self._threads.map_items(copy_group, groups)
+        return not is_abandoned
+
+
+def _list_sources(blocks: Iterable[PackedBlock]) -> tuple[Records, list[slice]]:
+    """Also return the rows of each kernel call."""
+    sources = np.array(list(map(_get_source_fields, blocks)), _SOURCE_TYPE)
+    starts = np.cumsum(sources["byte_count"]) - sources["byte_count"]
+    firsts = np.flatnonzero(np.diff(starts // _GROUP_BYTE_COUNT, prepend=-1)).tolist()
+    return sources, list(starmap(slice, pairwise([*firsts, len(sources)])))
 
 
 def unmap_blocks(blocks: Iterable[PackedBlock]) -> None:
@@ -88,44 +195,56 @@ def unmap_blocks(blocks: Iterable[PackedBlock]) -> None:
 
 
 @compile_kernel()
-def _copy_blocks(
-    sources: Records, starts: Integers, memory: Bytes, numbering: Numbering, dense_ranks: Indices
+def _rank_blocks(
+    sources: Records,
+    targets: Integers,
+    numbering: Numbering,
+    dense_ranks: Indices,
+    shifts: RankShifts,
 ) -> bool:
+    """Write each block to its target address. With shifts, the blocks have ranks already."""
+    parts = np.empty((_PART_TILE_COUNT, 4), np.int64)
     for index in range(len(sources)):
-        source = sources[index]
-        content = memory[starts[index] : starts[index] + source.byte_count + BUFFER_PADDING]
-        words = create_pointer(source.address, np.uint64)
-        targets = create_pointer(get_array_address(content), np.uint64)
-        for word in range(source.byte_count >> 3):
-            targets[word] = words[word]
-        tiles = np.empty((-(-source.row_count // TILE_ROW_COUNT), 4), np.int64)
-        features = np.empty(source.nonzero_count + BUFFER_PADDING, np.uint32)
-        count = _list_features(content, source.seed, source.row_count, tiles, features)
-        if count < 0 or not replace_by_ranks(numbering, features, count):
-            return False
-        for rank in dense_ranks:
-            for entry in range(count):
-                if features[entry] == rank:
-                    return False
-        _store_ranks(source.seed, tiles, features)
+        source, address = sources[index], targets[index]
+        if address != source.address:
+            move_bytes(address, source.address, source.byte_count)
+        items = np.empty(source.nonzero_count + BUFFER_PADDING, np.uint32)
+        tile_count = -(-source.row_count // TILE_ROW_COUNT)
+        for first in range(0, tile_count, _PART_TILE_COUNT):
+            tiles = parts[: tile_count - first]
+            count = _list_features(address, source, first, tiles, items)
+            if count < 0:
+                return False
+            if len(shifts.words):
+                shift_ranks(shifts, items, count)
+            elif not replace_by_ranks(numbering, items, count):
+                return False
+            for rank in dense_ranks:
+                for entry in range(count):
+                    if items[entry] == rank:
+                        return False
+            _store_ranks(source.seed, first, tiles, items)
     return True
 
 
 @compile_kernel()
 def _list_features(
-    content: Bytes, seed: np.uint64, row_count: int, tiles: Integers, features: Indices
+    address: int, source: Any, first: int, tiles: Integers, features: Indices
 ) -> int:
-    """Fill tiles, and unpack their uncoded features. Return their number, or -1."""
-    address, counts, total = get_array_address(content), np.empty(TILE_ROW_COUNT, np.uint32), 0
-    offsets = create_pointer(address + HEADER_SIZE, np.uint32)
+    """Fill tiles with those from first on, and unpack their uncoded features.
+
+    Return the number of features, or -1.
+    """
+    counts, total = np.empty(TILE_ROW_COUNT, np.uint32), 0
+    offsets = create_pointer(address + HEADER_SIZE + 4 * first, np.uint32)
     for tile in range(len(tiles)):
         start, end = address + offsets[tile], address + offsets[tile + 1]
-        if not start + 8 < end <= address + len(content) - BUFFER_PADDING:
+        if not start + 8 < end <= address + source.byte_count:
             return -1
-        if _compute_checksum(start, end, seed, tile) != load_word(start):
+        if _compute_checksum(start, end, source.seed, first + tile) != load_word(start):
             return -1
-        size, stop = min(TILE_ROW_COUNT, row_count - TILE_ROW_COUNT * tile), start + 8
-        position = count = 0
+        size = min(TILE_ROW_COUNT, source.row_count - TILE_ROW_COUNT * (first + tile))
+        position, count, stop = 0, 0, start + 8
         for _ in range(UNCODED + 1):
             if find_array_end(stop, size) >= end:
                 return -1
@@ -151,7 +270,7 @@ def _compute_checksum(start: int, end: int, seed: np.uint64, tile: int) -> int:
 
 
 @compile_kernel()
-def _store_ranks(seed: np.uint64, tiles: Integers, ranks: Indices) -> None:
+def _store_ranks(seed: np.uint64, first_tile: int, tiles: Integers, ranks: Indices) -> None:
     first = 0
     for tile in range(len(tiles)):
         position, count = tiles[tile, _ARRAY_START], tiles[tile, _ITEM_COUNT]
@@ -165,4 +284,5 @@ def _store_ranks(seed: np.uint64, tiles: Integers, ranks: Indices) -> None:
             bit_count &= 7
         store_word(stop, following)
         start, first = tiles[tile, _TILE_START], first + count
-        store_word(start, _compute_checksum(start, tiles[tile, _TILE_END], seed, tile))
+        end = tiles[tile, _TILE_END]
+        store_word(start, _compute_checksum(start, end, seed, first_tile + tile))

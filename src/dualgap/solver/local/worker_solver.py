@@ -39,8 +39,8 @@ from dualgap.solver.problem import Problem
 
 # A thread is worth its private records and its larger sigma if it gets this many rows.
 _MIN_THREAD_ROW_COUNT = 4096
-# Ranked copies repay their time in two passes. A refresh ends before this many, so it makes them
-# only in idle time.
+# Ranked copies repay their time in two passes. A warm start makes them only after this many, so
+# that a refresh leaves them to the idle time that follows it.
 _MAX_UNCOPIED_PASS_COUNT = 4
 # Statistics of less than this fraction of the rows number their features separately.
 _MAX_SMALL_SCAN_FRACTION = 0.25
@@ -96,6 +96,7 @@ class WorkerSolver:
         self._scan_solver: WorkerSolver | None = None
         self._dual_memory = ReusableMemory(threads)
         self._generator = np.random.default_rng(0)  # That of the last pass.
+        self._last_pass: tuple[Problem, Sequence[BlockSelection]] | None = None
         self._create_space((), {})
 
     @property
@@ -106,18 +107,18 @@ class WorkerSolver:
         """No row is read until number_features or the next step."""
         if blocks:
             self._space.add_blocks(blocks)
-            self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
+            self._allow_copies()
 
     def remove_blocks(self, keys: Collection[int]) -> None:
         if keys:
             self._scan_solver = None
             self._square_sums.remove_blocks(keys)
             self._space.remove_blocks(keys)
-            self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
+            self._allow_copies()
 
     def release_memory(self) -> None:
         """Free what the next step can restore from the blocks and the models that it is given."""
-        self._space.discard_copies()
+        self._discard_copies()
         self._model.release_records()
         self._space.record_memory.release_pages()
         self._dual_memory.release_pages()
@@ -129,6 +130,8 @@ class WorkerSolver:
         """Do the work of any step with these dense features that needs only the blocks."""
         if dense_features != self._space.dense_features:
             self._create_space(dense_features, self.blocks)
+        if not self._can_copy_rows():
+            self._discard_copies()
         self._space.update_numberings()
 
     def list_feature_sets(self, problem: Problem, step: StepInput | None = None) -> FeatureSets:
@@ -199,23 +202,33 @@ class WorkerSolver:
     def select_blocks(self, problem: Problem, selection: Sequence[BlockSelection]) -> int:
         """Do the work of prepare_step that needs no model. Return the pass's thread count."""
         self.number_features(problem.dense_features)
-        self._square_sums.select_blocks(selection, problem)
         count = self._count_threads(sum(self.blocks[item.key].row_count for item in selection))
-        if not self._can_copy_rows():
-            self._space.discard_copies()
-        elif self._uncopied_pass_count == 0:
-            # This reads the mapped blocks, so it precedes the release of their pages.
-            self._space.find_spread_features(count)
-            self._space.copy_blocks()
-            self._uncopied_pass_count = -1
+        # This reads the mapped blocks, so it precedes the release of their pages.
+        self._space.find_spread_features(count)
+        self._square_sums.select_blocks(selection, problem)
+        if self._uncopied_pass_count == 0 and self._needs_copies():
+            self._copy_rows()
         self._space.create_table(selection, count)
+        self._last_pass = problem, selection
         return count
 
-    def copy_rows(self, is_awaited: Callable[[], bool]) -> None:
-        """Use idle time after select_blocks. is_awaited tells whether other work is waiting."""
-        is_useful = self._uncopied_pass_count > 0 and self._can_copy_rows()
-        if is_useful and not is_awaited() and self._space.copy_blocks(is_awaited):
-            self._uncopied_pass_count = -1
+    def has_idle_work(self) -> bool:
+        if self._last_pass is None:
+            return False
+        return self._needs_copies() or self._space.has_removed_features(is_idle=True)
+
+    def use_idle_time(self, is_awaited: Callable[[], bool]) -> None:
+        """Prepare for passes like the last one. is_awaited tells whether other work is waiting."""
+        if is_awaited() or not (self._last_pass and self.has_idle_work()):
+            return
+        problem, selection = self._last_pass
+        if self._space.has_removed_features(is_idle=True):
+            self._space.reset_numberings()
+            self._allow_copies()
+        self.list_feature_sets(problem)
+        self.select_blocks(problem, [item for item in selection if item.key in self.blocks])
+        if self._needs_copies():
+            self._copy_rows(is_awaited)
 
     def apply_models(
         self,
@@ -301,6 +314,23 @@ class WorkerSolver:
             self._space.unmap_copied_blocks()
         return replace(result, report=report)
 
+    def _allow_copies(self) -> None:
+        if self._uncopied_pass_count < 0:
+            self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
+
+    def _discard_copies(self) -> None:
+        self._space.discard_copies()
+        self._allow_copies()
+
+    def _needs_copies(self) -> bool:
+        is_allowed = self._uncopied_pass_count >= 0 and self._can_copy_rows()
+        return is_allowed and self._space.lacks_copies()
+
+    def _copy_rows(self, is_awaited: Callable[[], bool] = lambda: False) -> None:
+        """Unless is_awaited ends this attempt, only a change allows another one."""
+        if self._space.copy_blocks(is_awaited) or not is_awaited():
+            self._uncopied_pass_count = -1
+
     def _choose_scan_solver(self, step: StepInput) -> "WorkerSolver":
         """Statistics have sums for all features of a space, so a few blocks get their own."""
         if not step.parameters.is_statistics:
@@ -345,9 +375,10 @@ class WorkerSolver:
         self._space = FeatureSpace(dense_features, self.threads)
         self._space.add_blocks(blocks)
         self._square_sums = SquareSums(self._space)
-        # The passes that remain before the blocks are copied, or -1 after that.
+        # The passes that remain before the blocks are copied, or -1 after an attempt to copy them.
         self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
-        self._model = LocalModel(self._space, self._square_sums)
+        self._last_pass = None
+        self._model: LocalModel = LocalModel(self._space, self._square_sums)
 
     def _create_scanner(self, step: StepInput, has_sparse_weights: bool) -> BlockScanner:
         self.number_features(step.problem.dense_features)
