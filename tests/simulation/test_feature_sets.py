@@ -25,8 +25,8 @@ def test_seeds_reach_every_kind_of_pull(monkeypatch):
             query.known and query.features.added and not query.features.parent
         )
         if reply.changes:
-            counts["changed_scales"] += bool(reply.changes.scales)
-            counts["changed_set" if reply.changes.weights else "added"] += bool(reply.values)
+            counts["changed_scales"] += query.known[1] != reply.key[1]
+            counts["changed_set" if query.known != reply.key else "added"] += bool(reply.values)
         return reply
 
     monkeypatch.setattr(ModelSource, "select_model", record_selection)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from dualgap.errors import UnknownFeatureSetError
 from dualgap.model.shard_layout import ShardLayout
+from dualgap.solver.exchange.coded_rows import CodedRows
 from dualgap.solver.exchange.direct import DirectExchange
 from dualgap.solver.exchange.feature_sets import (
     Announcement,
@@ -16,12 +17,13 @@ from dualgap.solver.exchange.feature_sets import (
     decode_positions,
 )
 from dualgap.solver.exchange.model_source import host_state
-from dualgap.solver.exchange.narrow_integers import (
-    SelectableIntegers,
-    decode_narrow_integers,
-    narrow_integers,
+from dualgap.solver.exchange.narrow_integers import narrow_integers
+from dualgap.solver.exchange.scale_codes import (
+    SHORT_CODE_COUNT,
+    add_scale_changes,
+    create_constants,
+    subtract_scales,
 )
-from dualgap.solver.exchange.scale_codes import SHORT_CODE_COUNT, create_constants, encode_scales
 from dualgap.solver.exchange.selections import ChecksumError, ModelPull
 from dualgap.solver.exchange.set_cache import AnnouncedSet, FeatureSetCache, create_numbering
 from dualgap.solver.exchange.updates import encode_changes
@@ -55,6 +57,14 @@ def shards(request):
     first, last = (set(hosted[index].state.columns.positions) for index in (0, -1))
     assert first - last and last - first
     return hosted
+
+
+def encode_scales(scales):
+    bits = np.ascontiguousarray(scales).view(np.uint32)
+    changes = np.array(subtract_scales(bits, bits[:, :0].copy(), np.zeros_like(bits[0])))
+    codes = np.zeros(changes.shape[1], np.int64)
+    add_scale_changes(codes, changes)
+    return codes[:-1]
 
 
 def assert_selection(model, shard, positions):
@@ -91,7 +101,9 @@ def test_worker_with_the_base_gets_no_scales_and_sends_no_set(shards):
     pull, whole = pull_model(shards[1], features, None)
     pull, changes = pull_model(shards[2], features, known := pull.decode_reply(whole))
     assert pull.query.features.count_bytes() == 0
-    assert changes.values is None and not changes.changes.scales
+    assert (
+        changes.values is None and len(changes.changes.decode_fields(features.feature_count)) == 2
+    )
     assert pull_model(shards[1], features, known)[1].count_bytes() == 0
 
 
@@ -160,7 +172,7 @@ def test_cache_evicts_parents_and_the_least_recently_used_sets():
             return False
 
     sets = [create_set(np.arange(10_000) + offset) for offset in range(5)]
-    cache = FeatureSetCache(120_000)
+    cache = FeatureSetCache(50_000)
     add_set(sets[0].announce_positions())
     add_set(sets[1].announce_positions())
     add_set(sets[2].announce_positions(is_temporary=True))
@@ -168,9 +180,9 @@ def test_cache_evicts_parents_and_the_least_recently_used_sets():
     add_set(sets[3].announce_positions())
     add_set(compare_sets(sets[3], sets[4])[1])
     assert list(map(is_cached, sets)) == [True, False, False, False, True]
-    assert 100_000 < cache.byte_count <= cache.capacity
+    assert 40_000 < cache.byte_count <= cache.capacity
     assert cache.find_set(Announcement(sets[4].digest, is_temporary=True))
-    assert not is_cached(sets[4]) and cache.byte_count < 60_000
+    assert not is_cached(sets[4]) and cache.byte_count < 25_000
 
 
 @pytest.mark.parametrize("limit", [1, 7, 8, 9, 128, 129, 2**15, 2**31, 2**63 - 1])
@@ -181,11 +193,53 @@ def test_narrow_integers_keep_every_value(limit):
     values[:4] = limit, -limit, -128, 127
     narrow, indices = narrow_integers(values), draw_positions(generator, 0.3, len(values))
     assert narrow.take_values(indices).tolist() == values[indices].tolist()
-    selected = SelectableIntegers(values).select_values(np.append(indices, np.uint32(len(values))))
-    decoded = decode_narrow_integers(selected.encode_values(), len(indices) + 1)
-    assert decoded.widen_values().tolist() == [*values[indices].tolist(), 0]
-    with pytest.raises(ValueError, match="expected lengths"):
-        decode_narrow_integers(narrow.encode_values(), 5)
+    assert narrow.widen_values().tolist() == values.tolist()
+
+
+@pytest.mark.parametrize("field_count", [0, 1, 4])
+@pytest.mark.parametrize("limit", [0, 1, 7, 128, 2**15, 2**31, 2**47, 2**63 - 1])
+def test_selection_of_coded_rows_keeps_every_value(limit, field_count):
+    generator = np.random.default_rng(0)
+    fields = generator.integers(-limit, limit, (field_count, 20_000), endpoint=True)
+    fields >>= generator.integers(64, size=fields.shape) * generator.integers(2, size=fields.shape)
+    fields <<= generator.integers(64, size=fields.shape) * (limit > 2**40)
+    fields[:, :3] = limit, -limit, -limit - (limit > 0)
+    tags = generator.integers(256, size=fields.shape[1], dtype=np.uint8)
+    table = CodedRows(list(fields), tags)
+    for count in (0, 1, 2, 3, 4, 5, 9999, 20_000):
+        indices = generator.permutation(count).astype(np.uint32)
+        selection, selected_tags = table.select_rows(indices)
+        assert selection.decode_fields(count).tolist() == fields[:, indices].tolist()
+        assert selected_tags.tolist() == tags[indices].tolist()
+    for count in (5, 10**6) if limit and field_count else ():
+        with pytest.raises(ValueError, match="expected lengths"):
+            selection.decode_fields(count)
+
+
+@pytest.mark.parametrize(("density", "max_bit_count"), [(0.01, 0.3), (1, 3.3)])
+def test_coded_rows_are_about_as_short_as_their_entropy(density, max_bit_count):
+    generator, count = np.random.default_rng(0), 100_000
+    values = generator.integers(1, 9, count) * (generator.random(count) < density) << 20
+    values *= 1 - 2 * (values % 3 == 0)
+    table = CodedRows([values], np.zeros(count, np.uint8))
+    selection, _ = table.select_rows(np.arange(count, dtype=np.uint32))
+    assert 8 * selection.count_bytes() < (max_bit_count + density) * count
+
+
+def test_shard_codes_its_changes_once_for_all_workers(shards, monkeypatch):
+    def count_table(table, fields, tags):
+        field_counts.append(len(fields))
+        create_table(table, fields, tags)
+
+    generator, field_counts, create_table = np.random.default_rng(0), [], CodedRows.__init__
+    old = host_state(shards[2].state)
+    new = host_state(shards[3].state, old)
+    monkeypatch.setattr(CodedRows, "__init__", count_table)
+    for _ in range(5):
+        exchange, positions = DirectExchange(), draw_positions(generator, 0.5)
+        exchange.pull_model(old, create_set(positions[1:]))
+        assert_selection(exchange.pull_model(new, create_set(positions)), new, positions)
+    assert len(field_counts) == 3  # The old values, the changes and the values of added features.
 
 
 def test_scale_codes_keep_every_bit_and_are_short_for_rounded_scales():

@@ -1,18 +1,21 @@
 """A shard's model for the features of one worker: the messages, and the worker's copy.
 
 A weight is a multiple of its weight_spacing, and a drift of its drift_spacing. A position without a
-column has 0 for both and for its scale code. Each array is an encoded NarrowIntegers.
+column has 0 for both and for its scale code.
+
+A CodedSelection has these fields: the grid indices of the weights, those of the drifts unless the
+worker needs none, and the results of subtract_scales unless it knows the scales.
 """
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from dualgap.runtime.intrinsics import cast_to_bits
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.exchange.coded_rows import CodedSelection
 from dualgap.solver.exchange.feature_sets import (
     Announcement,
     FeatureSet,
@@ -20,27 +23,21 @@ from dualgap.solver.exchange.feature_sets import (
     compare_sets,
     move_values,
 )
-from dualgap.solver.exchange.narrow_integers import (
-    NO_INTEGERS,
-    NarrowIntegers,
-    decode_narrow_integers,
-    narrow_integers,
-    widen_integers,
-)
+from dualgap.solver.exchange.narrow_integers import NarrowIntegers, narrow_integers, widen_integers
 from dualgap.solver.exchange.scale_codes import (
-    add_code_changes,
+    add_scale_changes,
+    compute_spacing,
     compute_weights,
-    create_constants,
-    find_constants,
     find_grid_index,
 )
-from dualgap.solver.kernels.arrays import Bytes, Floats
+from dualgap.solver.kernels.arrays import Bytes, Floats, Integers
 from dualgap.solver.parameters import ProximalParameters
 from dualgap.storage.digests import Digest, compute_digest
 
 # The digests of the parts MODEL and COLUMNS of a shard's state.
 ModelKey = tuple[Digest, Digest]
 _NO_CHANGE = SetChange(np.zeros(0, np.uint32), np.zeros(0, np.uint32))
+_NO_FIELDS = np.zeros((3, 0), np.int64)
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -65,47 +62,25 @@ class ModelQuery(msgspec.Struct, frozen=True, array_like=True):
     needs_plain_drifts: bool = False
 
 
-class _Arrays(NamedTuple):
-    weights: NarrowIntegers
-    drifts: NarrowIntegers
-    scales: NarrowIntegers
-
-
-class SelectedValues(msgspec.Struct, frozen=True, array_like=True):
-    """The grid indices of the weights and of the drifts, and the scale codes."""
-
-    weights: bytes = b""
-    drifts: bytes = b""
-    scales: bytes = b""
-
-    def decode_arrays(self, count: int) -> _Arrays:
-        """An omitted array is empty."""
-        parts = self.weights, self.drifts, self.scales
-        return _Arrays(
-            *(decode_narrow_integers(item, count) if item else NO_INTEGERS for item in parts)
-        )
-
-
 class ModelSelection(msgspec.Struct, frozen=True, array_like=True):
     """Without changes, values covers the whole set, and otherwise the positions that it adds.
     Both are None if the worker knows this model for the whole set.
 
-    changes covers the whole set, and omits the arrays that equal the known ones. Its weights are
-    less the grid indices nearest to the known weights, and its scales are from subtract_codes.
+    changes covers the whole set, and has no field if the worker knows this model. Its weights are
+    from subtract_weights. values is relative to weights and scale codes of 0.
     checksum is the digest of hash_weights after those changes, so that no error can accumulate.
     """
 
     key: ModelKey
     proximal: ProximalParameters
-    values: SelectedValues | None
-    changes: SelectedValues | None = None
+    values: CodedSelection | None
+    changes: CodedSelection | None = None
     checksum: Digest = ""
-    plain_drifts: bytes = b""
+    plain_drifts: CodedSelection | None = None
 
     def count_bytes(self) -> int:
-        parts = filter(None, (self.values, self.changes))
-        sizes = (len(item.weights) + len(item.drifts) + len(item.scales) for item in parts)
-        return sum(sizes) + len(self.plain_drifts)
+        parts = filter(None, (self.values, self.changes, self.plain_drifts))
+        return sum(item.count_bytes() for item in parts)
 
 
 @dataclass(frozen=True, eq=False)
@@ -121,7 +96,7 @@ class SelectedModel:
     plain_drifts: NarrowIntegers | None = None
 
     def compute_weights(self) -> Floats:
-        return compute_weights(self.proximal, self.scales, self.weights)
+        return compute_weights(self.proximal, self.scales.widen_values(), self.weights)
 
 
 class ModelPull:
@@ -157,8 +132,8 @@ class ModelPull:
         model = self._decode_arrays(reply)
         if not reply.plain_drifts:
             return model
-        drifts = decode_narrow_integers(reply.plain_drifts, self._features.feature_count)
-        return replace(model, plain_drifts=drifts.convert_large(is_stored=True))
+        (drifts,) = reply.plain_drifts.decode_fields(self._features.feature_count)
+        return replace(model, plain_drifts=_store_drifts(drifts))
 
     def _decode_arrays(self, reply: ModelSelection) -> SelectedModel:
         if self._known and self._known.key == reply.key and not self._change:
@@ -166,60 +141,69 @@ class ModelPull:
         if reply.changes is not None:
             return self._apply_changes(reply, reply.changes)
         assert reply.values is not None
-        weights, drifts, scales = reply.values.decode_arrays(self._features.feature_count)
-        stored = drifts.convert_large(is_stored=True) if reply.values.drifts else None
-        return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, stored)
+        fields = reply.values.decode_fields(self._features.feature_count)
+        has_drifts = not self.query.features.is_temporary
+        scales = narrow_integers(_decode_scales(fields[1 + has_drifts :]))
+        weights, drifts = narrow_integers(fields[0]), None
+        if has_drifts:
+            drifts = _store_drifts(fields[1])
+        return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, drifts)
 
-    def _apply_changes(self, reply: ModelSelection, changes: SelectedValues) -> SelectedModel:
+    def _apply_changes(self, reply: ModelSelection, changes: CodedSelection) -> SelectedModel:
         known, change = self._known, self._change or _NO_CHANGE
         assert known is not None and known.drifts is not None
-        differences = changes.decode_arrays(self._features.feature_count)
-        additions = (reply.values or SelectedValues()).decode_arrays(len(change.added))
-        arrays = _Arrays(known.weights, NO_INTEGERS, known.scales), change, differences, additions
+        fields = changes.decode_fields(self._features.feature_count)
+        added = reply.values.decode_fields(len(change.added)) if reply.values else _NO_FIELDS
+        if added.shape[1] != len(change.added):
+            raise ValueError("a reply lacks the values of the added features")
+        arrays = known.scales, known.weights, change, fields, added
         scales, weights, hashes = _change_model(known.proximal, reply.proximal, *arrays)
         if compute_digest(hashes.data) != reply.checksum:
             raise ChecksumError(f"the changes from model {known.key} do not give {reply.key}")
-        drifts = differences.drifts
-        if not changes.drifts:
-            values = change.move_values(known.drifts.widen_values())
-            values[change.added] = additions.drifts.widen_values()
-            drifts = narrow_integers(values)
-        drifts = drifts.convert_large(is_stored=True)
-        return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, drifts)
+        drifts = fields[1] if len(fields) else change.move_values(known.drifts.widen_values())
+        if not len(fields):
+            drifts[change.added] = added[1]
+        stored = _store_drifts(drifts)
+        return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, stored)
+
+
+def _store_drifts(drifts: Integers) -> NarrowIntegers:
+    return narrow_integers(drifts).convert_large(is_stored=True)
+
+
+@compile_kernel()
+def _decode_scales(changes: Integers) -> Integers:
+    codes = np.zeros(changes.shape[1], np.int64)
+    add_scale_changes(codes, changes)
+    return codes
 
 
 @compile_kernel()
 def _change_model(
     known_proximal: ProximalParameters,
     proximal: ProximalParameters,
-    known: _Arrays,
+    scales: NarrowIntegers,
+    known_weights: NarrowIntegers,
     change: SetChange,
-    differences: _Arrays,
-    additions: _Arrays,
+    fields: Integers,
+    added_fields: Integers,
 ) -> tuple[NarrowIntegers, NarrowIntegers, Bytes]:
     """Return the scales, the weights and their hashes. As one call, this rarely needs the GIL."""
-    scales, (removed, added) = known.scales, change
-    if len(added) != len(additions.scales.small) or len(added) != len(additions.weights.small):
-        raise ValueError("a reply lacks the values of the added features")
-    if len(removed) + len(added) + len(differences.scales.small):
-        codes = move_values(widen_integers(scales), removed, added)
-        if len(differences.scales.small):
-            add_code_changes(codes, widen_integers(differences.scales))
-        for item, code in enumerate(widen_integers(additions.scales)):
-            codes[added[item]] = code
-        scales = narrow_integers(codes)
-    weights = compute_weights(known_proximal, known.scales, known.weights)
+    (removed, added), codes = change, widen_integers(scales)
+    weights = compute_weights(known_proximal, codes, known_weights)
     weights = move_values(weights.view(np.int64), removed, added).view(np.float64)
-    table, hashes = create_constants(proximal, scales), np.empty(len(weights), np.uint8)
-    indices, escape_count = widen_integers(differences.weights), 0
-    if len(indices) == 0:
-        indices = np.zeros(len(weights), np.int64)
-    for item, value in enumerate(widen_integers(additions.weights)):
-        indices[added[item]] = value  # Its known weight is 0.
+    codes, hashes = move_values(codes, removed, added), np.empty(len(weights), np.uint8)
+    indices = fields[0] if len(fields) else np.zeros(len(weights), np.int64)
+    if len(fields) > 2:
+        add_scale_changes(codes, fields[2:])
+    for item, code in enumerate(_decode_scales(added_fields[2:])):
+        codes[added[item]], indices[added[item]] = code, added_fields[0, item]
+    if len(fields) > 2 or len(removed) + len(added):
+        scales = narrow_integers(codes)
     for index in range(len(weights)):
-        row, escape_count = find_constants(scales.small[index], escape_count)
-        indices[index] += find_grid_index(weights[index], table[row].inverse_spacing)
-        hashes[index] = _hash_weight(indices[index] * table[row].weight_spacing)
+        spacing = compute_spacing(proximal, codes[index])
+        indices[index] += find_grid_index(weights[index], spacing)
+        hashes[index] = _hash_weight(indices[index] * spacing)
     return scales, narrow_integers(indices), hashes
 
 

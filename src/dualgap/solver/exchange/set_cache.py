@@ -8,7 +8,7 @@ from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.exchange.feature_sets import Announcement, compute_set_digest, decode_positions
 from dualgap.solver.kernels.arrays import Indices, Integers
 from dualgap.solver.kernels.codecs import accumulate_values, decode_indices
-from dualgap.solver.local.numbering import Numbering, create_hash_table, find_feature_ranks
+from dualgap.solver.local.numbering import Numbering, create_hash_table, find_rank
 from dualgap.storage.digests import Digest, compute_digest
 
 _OBJECT_BYTE_COUNT = 1024
@@ -41,29 +41,64 @@ class ColumnIndex:
         self.digest, self.numbering = compute_digest(positions.data), create_numbering(positions)
 
 
+class _Gaps:
+    """Ascending indices, in about a byte each."""
+
+    def __init__(self, indices: Indices) -> None:
+        """This overwrites indices."""
+        max_gap = _subtract_neighbors(indices)
+        self.values = indices.astype(np.min_scalar_type(max_gap))
+
+    def list_indices(self) -> Indices:
+        return accumulate_values(self.values.astype(np.uint32))
+
+
 class AnnouncedSet:
     """parent is the set that announcement.parent names. Any thread may call the methods."""
 
     def __init__(self, announcement: Announcement, parent: "AnnouncedSet | None" = None) -> None:
-        positions = decode_positions(announcement, parent._list_positions() if parent else None)
+        parent_positions = parent._positions.list_indices() if parent else None
+        positions = decode_positions(announcement, parent_positions)
         self.valued_indices = decode_indices(announcement.valued)
         if compute_set_digest(positions, self.valued_indices) != announcement.digest:
             raise ValueError(f"the announced positions do not have digest {announcement.digest}")
-        gaps = np.diff(positions, prepend=np.uint32(0))
-        self._gaps = gaps.astype(np.min_scalar_type(gaps.max(initial=0)))
-        self._ranks: tuple[Digest, Indices] | None = None
         self.feature_count = len(positions)
-        self.byte_count = self._gaps.nbytes + positions.nbytes + self.valued_indices.nbytes
+        self._positions: _Gaps = _Gaps(positions)
+        # The digest of the columns, the ranks, and the indices of the positions without a column.
+        self._ranks: tuple[Digest, _Gaps, Indices] | None = None
+        self.byte_count = 2 * self._positions.values.nbytes + self.valued_indices.nbytes
 
     def find_ranks(self, columns: ColumnIndex) -> Indices:
         """A position without a column has the rank columns.numbering.feature_count."""
         if (cached := self._ranks) is None or cached[0] != columns.digest:
-            ranks = find_feature_ranks(columns.numbering, self._list_positions())
-            self._ranks = cached = columns.digest, ranks
-        return cached[1]
+            ranks = self._positions.list_indices()
+            missing = _replace_positions(columns.numbering, ranks)
+            self._ranks = cached = columns.digest, _Gaps(ranks), missing
+        ranks = cached[1].list_indices()
+        ranks[cached[2]] = columns.numbering.feature_count
+        return ranks
 
-    def _list_positions(self) -> Indices:
-        return accumulate_values(self._gaps.astype(np.uint32))
+
+@compile_kernel()
+def _subtract_neighbors(indices: Indices) -> int:
+    """Replace each index by its distance from the previous one, and return the largest."""
+    previous = max_gap = np.uint32(0)
+    for item in range(len(indices)):
+        previous, gap = indices[item], np.uint32(indices[item] - previous)
+        indices[item], max_gap = gap, max(max_gap, gap)
+    return int(max_gap)
+
+
+@compile_kernel()
+def _replace_positions(columns: Numbering, positions: Indices) -> Indices:
+    """Replace them by ranks. Return the indices of those without a column, which repeat a rank."""
+    missing, count, last_rank = np.empty_like(positions), 0, 0
+    for index in range(len(positions)):
+        rank = find_rank(columns, positions[index])
+        if rank == columns.feature_count:
+            missing[count], count, rank = index, count + 1, last_rank
+        positions[index] = last_rank = rank
+    return missing[:count].copy()
 
 
 class FeatureSetCache:
