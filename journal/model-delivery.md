@@ -21,7 +21,7 @@ measured 1.8 to 2.0. 99.7% are an int8 times one power of two. Only 90% to 94% f
 | A stripe is one directory entry, with the absolute rank of its words | One segment of keys for each shard | Parts are appended in any order, by any thread. A lookup has no division, the `.sparse` file no segments, and the loader does not guess an order |
 | **Servers compute the changes on request**, and cache them | A stored `WeightChanges` that the shards write | No stored format, garbage collection or work in a round. It also serves a reader that skipped a version, and any server can answer, so the links are loaded evenly |
 | A step for every feature of a stripe, in float32 between 16-bit codes | Sparse differences; float64 values | Expanding, adding and packing are vector loops. Whatever float32 does not reproduce is a literal. A model with under a quarter of its features is read whole |
-| A checksum of each resulting part | | Any mismatch, error or 2 s of silence falls back to the stored part |
+| A checksum of each resulting part | | Any mismatch or error falls back to the stored part. After 2 s of silence the next server is asked first |
 | Whole parts come from the replica with the fewest reads so far | The first replica | 64 parts on 8 servers: at most 9 on one |
 | 8 parts in flight, growing to 128 | Always 8 | Otherwise all readers wait for the same few servers. The growth lets the hedge delay follow. Not measured alone |
 | NumPy below 2^23 weights | Kernels always | Importing Numba takes 0.3 s and its first compilation 7 s |
@@ -67,6 +67,32 @@ On 16 real workers, two readers then had each of four refreshes after 0.4 to 0.8
 | A field of `Version` | That is a stored record |
 | Servers that delay readers while workers pull | A reader takes 2 s of silence for a failure, and downloads the whole part |
 | Naming the weights only after the pull | A reader discards its load when a poll omits them, so the leader would have to remember the pull, across elections too |
+
+## Models below 2^23 weights
+
+On the miniature, 100 readers took 3.8 s for a refresh, against 2.6 s in 0.3.0. Its model is just below the size from which readers use kernels. Each reader encoded every part into bitmaps with NumPy,
+and then decoded those into the dense array with which it scores. It did not prefetch either, on the wrong guess that such a model "loads at once".
+
+Core-seconds of one load of 8.3e6 weights in 16 parts, in three alternating runs on a loaded Xeon:
+
+| | The first in a process | The second |
+|---|---|---|
+| Before | 0.53-0.64 | 0.40-0.50 |
+| Parts go straight to the dense array, and the bitmaps are created when something needs them | 0.31-0.33 | 0.26-0.29 |
+| With glibc's raised thresholds, as above | 0.24-0.30 | 0.18-0.20 |
+
+Readers now also prefetch models of any size. The miniature was not run again. Saving such a model, or asking for its penalty, now takes the 0.3 s for the bitmaps once.
+A model with more than 2^23 features first reads one part to estimate its size, because a large one needs its bitmaps for the changes of the next refresh.
+
+## Three late readers
+
+At the target size, three readers of one machine downloaded more than the others, and had a refresh after 18 s instead of 1 s. **That was not reproduced.** Three mechanisms that could cause it were removed:
+
+- The prefetch ran during the workers' pull, when a server is most likely to be silent for 2 s.
+- After such a silence, all parts of that server were read whole, with three times the bytes, on a link that five readers shared. Now the next server computes their changes.
+- A failed prefetch was never repeated, which left the whole download until after the certificate.
+
+A connection that delivers a byte at least every 2 s still has no timeout and no hedge.
 
 ## On a cluster
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import os
+import pickle
 import signal
 
 import numpy as np
 import pytest
 import scipy.sparse
 from msgspec.structs import replace
+from scipy.special import expit
 
 from dualgap import Client, LocalCluster, ModelReader
 from dualgap.checkpoints import weight_loader
@@ -60,11 +62,15 @@ def test_reader_gets_the_bits_of_a_refresh(tmp_path, monkeypatch, fault):
                 os.kill(server.pid, signal.SIGCONT)
             assert reader.model.weights.tobytes() == expected.tobytes()
             ratio = network.received_byte_count / cold_byte_count - 1
-            assert ratio > 1 if fault == "checksum" else ratio < (0.9 if fault else 0.7)
+            assert ratio > 1 if fault == "checksum" else ratio < 0.7
 
 
-@pytest.mark.parametrize("outcome", ["certified", "repeated", "superseded", "lost", "withdrawn"])
-def test_pending_weights_are_served_only_as_their_version(tmp_path, monkeypatch, outcome):
+@pytest.mark.parametrize(
+    ("outcome", "is_large"),
+    [("certified", False)]
+    + [(item, True) for item in ("certified", "repeated", "superseded", "lost", "withdrawn")],
+)
+def test_pending_weights_are_served_only_as_their_version(tmp_path, monkeypatch, outcome, is_large):
     def poll_with(pending_weights, is_pull_complete=True):
         async def get_reply(_):
             return VersionPoll(first, pending_weights, is_pull_complete)
@@ -75,7 +81,8 @@ def test_pending_weights_are_served_only_as_their_version(tmp_path, monkeypatch,
     async def refuse_request(_):
         raise DualgapError("injected")
 
-    monkeypatch.setattr(weight_loader, "MIN_KERNEL_WEIGHT_COUNT", 0)
+    if is_large:
+        monkeypatch.setattr(weight_loader, "MIN_KERNEL_WEIGHT_COUNT", 0)
     with LocalCluster.start(None, 1) as cluster, Client(cluster.urls) as client:
         first = refresh_model(client, tmp_path, 0)
         with ModelReader(cluster.urls, "clicks", poll_seconds=None) as reader:
@@ -105,6 +112,22 @@ def test_pending_weights_are_served_only_as_their_version(tmp_path, monkeypatch,
             assert reader.model.metadata == expected.metadata
             ratio = (network.received_byte_count - byte_count) / cold_byte_count
             assert (ratio < 0.03) == (outcome in ("certified", "repeated"))
+
+
+def test_reader_of_a_small_model_creates_its_tables_only_on_demand(tmp_path):
+    with LocalCluster.start(None, 1) as cluster, Client(cluster.urls) as client:
+        refresh_model(client, tmp_path, 0)
+        expected = client.download_model("clicks")
+        with ModelReader(cluster.urls, "clicks", poll_seconds=None) as reader:
+            model, row = reader.model, scipy.sparse.eye_array(1, FEATURE_COUNT, k=7)
+            assert reader.predict(row) == pytest.approx(expit(model.weights[7] + model.intercept))
+    assert model.weights.tobytes() == expected.weights.tobytes()
+    assert model.weight_density == expected.weight_density
+    assert "_tables" not in vars(model.sparse_weights)
+    assert model.penalty == expected.penalty
+    assert pickle.loads(pickle.dumps(model)).sparse_weights.compute_norms() == (
+        expected.sparse_weights.compute_norms()
+    )
 
 
 def test_only_an_early_head_of_the_models_warm_start_is_pending(tmp_path):

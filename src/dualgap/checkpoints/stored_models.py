@@ -47,13 +47,16 @@ async def read_model(
 ) -> Model:
     """Raises CollectedError if no server that blobs knows has the weights.
 
-    They are downloaded unless find_weights returns them.
+    With find_weights, they are prepared for scoring, and downloaded unless it returns them.
     """
     with _report_missing_weights(version):
         index, parts = await _read_index_and_parts(blobs, version)
-        if not find_weights or (weights := await find_weights(index)) is None:
-            loader = WeightLoader(blobs, index, parts, thread_count=thread_count)
+        loader = WeightLoader(blobs, index, parts, thread_count=thread_count)
+        if find_weights is None:
             weights = await loader.load_weights(version.weights, base)
+        else:
+            found = await find_weights(index)
+            weights = found or await loader.load_for_scoring(version.weights, base)
     return Model(weights, index.intercept, _create_metadata(version, index))
 
 

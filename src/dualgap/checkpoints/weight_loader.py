@@ -12,16 +12,20 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from dualgap.errors import DualgapError, FormatVersionError
+from dualgap.errors import DualgapError, FormatVersionError, UnavailableError
+from dualgap.model import sparse_weights
 from dualgap.model.sparse_weights import (
+    DenseWeights,
     SharedStripeError,
     SparseWeights,
     WeightBuilder,
 )
+from dualgap.model.weight_codes import Floats
 from dualgap.model.weight_parts import (
     STRIPE_BITS,
     Batch,
     FeatureOrderError,
+    Integers,
     WeightPart,
     encode_part,
     merge_batches,
@@ -45,7 +49,7 @@ logger = logging.getLogger(__name__)
 Result = TypeVar("Result")
 
 READ_TIMEOUT = 120.0
-# After this time without a byte from a server, its parts are read whole from their replicas.
+# After this time without a byte from a server, the next one is asked for the changes.
 CHANGES_TIMEOUT = 2.0
 # The number of parts in flight grows by one with each, so that the hedge delay can follow it. With
 # a low limit, all readers of a new version would wait for the same few servers.
@@ -72,7 +76,7 @@ class WeightLoader:
         self,
         blobs: BlobClient,
         index: WeightIndex,
-        derived_parts: Mapping[Digest, bytes],
+        derived_parts: Mapping[Digest, Buffer],
         reserve_memory: Callable[[int], None] = lambda _: None,
         thread_count: int = DEFAULT_THREAD_COUNT,
     ) -> None:
@@ -97,11 +101,47 @@ class WeightLoader:
                 "the parts of the weights have an order that this release cannot read"
             ) from error
 
+    async def load_for_scoring(
+        self, digest: Digest | None, base: BaseWeights | None
+    ) -> SparseWeights:
+        """Like load_weights and prepare_scoring. A small model goes straight to a dense array."""
+        index = self._index
+        is_dense = index.feature_count <= sparse_weights.MAX_SCORING_DENSE_FEATURE_COUNT
+        is_dense &= not (digest and base and _is_suitable_base(base.weights, index))
+        if is_dense and index.parts and index.feature_count > MIN_KERNEL_WEIGHT_COUNT:
+            content = await self.read_part(0)
+            self._derived_parts = {**self._derived_parts, index.parts[0]: content}
+            is_dense = _is_small_model(content, len(index.parts))
+        if is_dense:
+            return await self._load_dense_array()
+        weights = await self.load_weights(digest, base)
+        await run_blocking(weights.prepare_scoring)
+        return weights
+
     async def read_part(self, part_index: int) -> Buffer:
         digest = self._index.parts[part_index]
         return self._derived_parts.get(digest) or await self._blobs.get_balanced_blob(
             digest, READ_TIMEOUT, self._read_counts
         )
+
+    async def _load_dense_array(self) -> SparseWeights:
+        _reuse_freed_memory()
+        dense = np.zeros(self._index.feature_count + 1)
+
+        def store_weights(features: Integers, values: Floats) -> int:
+            """Return the number of values other than +0.0."""
+            if (features[-1:] >= self._index.feature_count).any():
+                raise ValueError(f"an index is not below feature_count={self._index.feature_count}")
+            dense[features] = values
+            return int(np.count_nonzero(values.view(np.int64)))
+
+        async def load_part(part_index: int) -> int:
+            content = await self.read_part(part_index)
+            return await self._run_in_thread(lambda: store_weights(*decode_weight_part(content)))
+
+        count, overrides = sum(await self._map_parts(load_part)), self._index.get_extra_weights()
+        count -= int(np.count_nonzero(dense.view(np.int64).take(overrides[0], mode="clip")))
+        return DenseWeights(dense, count + store_weights(*overrides))
 
     async def _load_striped_parts(
         self, digest: Digest | None, base: BaseWeights | None
@@ -136,10 +176,14 @@ class WeightLoader:
         return await run_blocking(builder.create_weights)
 
     async def _read_changes(self, request: GetWeightChanges) -> WeightChanges | None:
-        try:
-            return await self._blobs.call_any_server(request, request.part_index, CHANGES_TIMEOUT)
-        except DualgapError:  # The whole part remains readable, or has a more specific error.
-            return None
+        """Silence often means congestion, which a part of three times the size would add to."""
+        call = partial(self._blobs.call_any_server, request, timeout=CHANGES_TIMEOUT)
+        # The whole part remains readable, or has a more specific error.
+        with contextlib.suppress(DualgapError):
+            with contextlib.suppress(UnavailableError):
+                return await call(request.part_index)
+            return await call(request.part_index + 1)
+        return None
 
     async def _merge_parts(self) -> SparseWeights:
         """For the shards of tiny models and of earlier releases, which share stripes."""
@@ -190,10 +234,14 @@ def import_weight_changes() -> Any:
     with delay_forks():
         module = importlib.import_module("dualgap.storage.weight_changes")
         module.load_weight_kernels()
-    # Once glibc has unmapped a block, it reuses smaller ones. Page faults in the temporary arrays
-    # of each part would otherwise take two thirds as long as decoding it.
-    np.empty(2**25 - 2**16, np.uint8)
+    _reuse_freed_memory()
     return module
+
+
+def _reuse_freed_memory() -> None:
+    """Once glibc has unmapped a block, it reuses smaller ones. Page faults in the temporary arrays
+    of each part would otherwise take two thirds as long as decoding it."""
+    np.empty(2**25 - 2**16, np.uint8)
 
 
 def _is_suitable_base(weights: SparseWeights, index: WeightIndex) -> bool:
@@ -201,8 +249,12 @@ def _is_suitable_base(weights: SparseWeights, index: WeightIndex) -> bool:
     return index.stripe_bits >= STRIPE_BITS and weights.nonzero_count >= min_count
 
 
+def _is_small_model(part: Buffer, part_count: int) -> bool:
+    return part_count * count_stored_weights(part) < MIN_KERNEL_WEIGHT_COUNT
+
+
 def _convert_part(content: Buffer, overrides: Batch, part_count: int) -> WeightPart:
-    if part_count * count_stored_weights(content) < MIN_KERNEL_WEIGHT_COUNT:
+    if _is_small_model(content, part_count):
         return encode_part(*override_weights(decode_weight_part(content), overrides))
     part: WeightPart = import_weight_changes().convert_stored_part(content, overrides)
     return part

@@ -25,7 +25,6 @@ from dualgap.model.linear_model import Model
 from dualgap.protocol.records import Version
 from dualgap.protocol.version_polls import PollVersion
 from dualgap.runtime.caching import cache_property
-from dualgap.runtime.concurrency import run_blocking
 from dualgap.runtime.fork_locks import delay_forks
 
 logger = logging.getLogger(__name__)
@@ -241,9 +240,7 @@ class ModelReader:
 
     async def _download_model(self, base: BaseWeights | None = None) -> tuple[Version, Model]:
         arguments = self._connection, self._name, self._selector, base, self._prefetch
-        version, model = await download_model(*arguments)
-        await run_blocking(model.sparse_weights.prepare_scoring)  # So that no prediction waits.
-        return version, model
+        return await download_model(*arguments)
 
     async def _load_new_version(self) -> None:
         poll = await self._connection.send_read(PollVersion(self._name, self._selector))

@@ -180,6 +180,21 @@ class SparseWeights:
             self._dense = self.create_dense_array(self.feature_count + 1)
 
 
+class DenseWeights(SparseWeights):
+    """Takes ownership of dense, which has a final 0. Scoring needs no tables, so they are lazy."""
+
+    def __init__(self, dense: Floats, nonzero_count: int) -> None:
+        self.feature_count, self.nonzero_count = len(dense) - 1, nonzero_count
+        self._dense: Floats = dense
+
+    @cache_property
+    def _tables(self) -> _Tables:
+        return convert_dense_array(self._dense[:-1])._tables
+
+    def create_dense_array(self, length: int) -> Floats:
+        return np.pad(self._dense[:length], (0, max(0, length - len(self._dense))))
+
+
 class SharedStripeError(ValueError):
     pass
 

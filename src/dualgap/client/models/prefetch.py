@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 
-from dualgap.checkpoints import weight_loader
 from dualgap.checkpoints.weight_loader import READ_TIMEOUT, BaseWeights, WeightLoader
 from dualgap.client.session.connection import Connection
 from dualgap.errors import DualgapError
@@ -36,13 +35,11 @@ class WeightPrefetch:
 
     def record_poll(self, poll: VersionPoll, base: BaseWeights | None) -> None:
         """Start a download, or repeat a failed one, once the workers have pulled their model."""
-        # A smaller model loads at once.
-        is_large = base and base.weights.nonzero_count >= weight_loader.MIN_KERNEL_WEIGHT_COUNT
         if (digest := poll.pending_weights) != self._digest:
             self._discard_weights()
             self._digest = digest
         is_missing = self._task is None or has_task_failed(self._task)
-        if digest and base and is_large and is_missing and poll.is_pull_complete:
+        if digest and base and is_missing and poll.is_pull_complete:
             self._task = start_shared_task(self._load_weights(digest, base))
 
     def _discard_weights(self) -> None:
@@ -65,7 +62,7 @@ class WeightPrefetch:
         blobs.server_set = await self._connection.send_read(GetServerSet())
         self._index = index = await blobs.get_record(digest, WeightIndex, READ_TIMEOUT)
         loader = WeightLoader(blobs, index, {}, thread_count=count_download_threads(True))
-        return await loader.load_weights(digest, base)
+        return await loader.load_for_scoring(digest, base)
 
 
 def _get_key(index: WeightIndex) -> object:
