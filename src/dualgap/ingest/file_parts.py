@@ -13,9 +13,18 @@ from dualgap.ingest.importer import BlockRun, PartitionWriter, Segment, write_pa
 from dualgap.ingest.parser_pool import ParseReplies, ParseResult
 from dualgap.protocol.records import Partition
 from dualgap.rows.feature_presence import encode_presence, merge_presence
-from dualgap.rows.row_identity import decode_sketch, encode_sketch, merge_digests, merge_sketches
+from dualgap.rows.row_identity import (
+    decode_sketch,
+    encode_sketch,
+    load_merge_kernels,
+    merge_digests,
+    merge_sketches,
+)
 from dualgap.runtime.concurrency import gather_results, run_blocking
+from dualgap.runtime.tasks import TaskSet
 from dualgap.storage.blob_client import BlobClient
+
+KERNEL_LOAD_DELAY = 0.1
 
 
 class FilePart(msgspec.Struct, frozen=True):
@@ -66,7 +75,10 @@ async def write_file(
             await announce_blocks()
         return part.result
 
-    results = await gather_results(map(add_part, range(part_count)))
+    with TaskSet() as tasks:
+        if part_count > 1:
+            tasks.start_task(_preload_kernels())
+        results = await gather_results(map(add_part, range(part_count)))
     presence = await run_blocking(merge_presence, [result.presence for result in results])
     return replace(
         await writer.write_block_list(),
@@ -75,6 +87,12 @@ async def write_file(
         unterminated_length=results[-1].unterminated_length,
         feature_presence=encode_presence(presence) if presence else msgspec.UNSET,
     )
+
+
+async def _preload_kernels() -> None:
+    """This holds a client's GIL for 0.5 s, so the requests for the parts are sent first."""
+    await asyncio.sleep(KERNEL_LOAD_DELAY)
+    await run_blocking(load_merge_kernels)
 
 
 def _continue_run(earlier_sketch: bytes, run: BlockRun) -> BlockRun:

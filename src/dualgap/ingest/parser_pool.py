@@ -7,7 +7,8 @@ import asyncio
 import os
 import socket
 import struct
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from typing import NamedTuple
 
 import msgspec
@@ -111,6 +112,7 @@ class ParserPool:
         self._fork_parser = fork_parser
         self.process_count = process_count
         self._semaphore = asyncio.Semaphore(process_count)
+        self._waiting_count = 0
         self._idle_parsers: list[tuple[socket.socket, Digest]] = []  # With their dictionaries.
 
     async def collect_replies(self, request: Request[Reply]) -> list[Reply]:
@@ -126,11 +128,10 @@ class ParserPool:
             directory = os.getcwdb()
         except FileNotFoundError:  # It was deleted, and absolute paths do not need it.
             directory = os.fsencode(f"/proc/{os.getpid()}/cwd")
-        async with self._semaphore:
+        async with self._acquire_process(request) as sent:
             idle = self._idle_parsers
             parser, dictionary = idle.pop() if idle else (self._fork_parser(), "")
             try:
-                sent: object = request
                 if isinstance(sent, ParseFile):
                     is_known, dictionary = dictionary == sent.plan.dictionary, sent.plan.dictionary
                     sent = replace(sent, dictionary=b"") if is_known else sent
@@ -150,6 +151,24 @@ class ParserPool:
                     ) from error
                 raise
             self._idle_parsers.append((parser, dictionary))
+
+    @asynccontextmanager
+    async def _acquire_process(self, request: object) -> AsyncIterator[object]:
+        """Give the last parts of a queue more threads, because the other parsers become idle."""
+        is_queued = self._semaphore.locked()
+        self._waiting_count += 1
+        try:
+            await self._semaphore.acquire()
+        finally:
+            self._waiting_count -= 1
+        try:
+            if is_queued and isinstance(request, ParseFile) and request.part_index:
+                later_count = request.plan.source.part_count - request.part_index - 1
+                share = round(self.process_count / (1 + max(later_count, self._waiting_count)))
+                request = replace(request, thread_count=max(request.thread_count, share))
+            yield request
+        finally:
+            self._semaphore.release()
 
 
 def _format_request(request: Request[Reply]) -> str:

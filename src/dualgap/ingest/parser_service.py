@@ -1,5 +1,6 @@
 """Serves the requests of parser_pool.py in a parser process."""
 
+import dataclasses
 import os
 import socket
 from collections.abc import Iterator
@@ -32,11 +33,14 @@ from dualgap.ingest.source_files import (
     sample_file,
 )
 from dualgap.lake.tables import list_table
+from dualgap.rows.feature_presence import tabulate_presence
 from dualgap.rows.normalization import normalize_rows
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, decode_dictionary
 from dualgap.rows.packed.encoder import encode_block
 from dualgap.rows.row_identity import sketch_rows
-from dualgap.schema.specification import FeatureSpecification
+from dualgap.rows.sparse_rows import Attribute
+from dualgap.rows.summary import summarize_rows
+from dualgap.schema.specification import ExtraColumns, FeatureSpecification
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import encode_error
 
@@ -131,8 +135,11 @@ def _compute_replies(request: ParserRequest) -> Iterator[object]:
 
 
 def load_kernels() -> None:
-    """Load Numba and the kernels that sort, encode and hash rows, for children to inherit."""
+    """Load Numba and every kernel that a parser calls, for children to inherit."""
     rows, _ = normalize_rows(np.array([0, 2]), np.array([1, 0]), np.ones(2), np.ones(1))
-    encode_block(rows, EMPTY_DICTIONARY)
+    attributes = (Attribute((b"",), np.zeros(1, np.int32)),)
+    encode_block(dataclasses.replace(rows, attributes=attributes), EMPTY_DICTIONARY)
     load_hashing_kernels()
     sketch_rows(rows, FeatureSpecification())
+    summarize_rows(rows)
+    tabulate_presence({("",): np.ones(1, bool)}, rows, ExtraColumns())

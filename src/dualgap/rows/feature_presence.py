@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 
 from dualgap.rows.packed.layout import MAX_ATTRIBUTE_VALUE_COUNT
 from dualgap.rows.sparse_rows import Rows
+from dualgap.rows.views import view_read_only
+from dualgap.runtime.kernels import compile_lazy_kernel
 from dualgap.schema.specification import ExtraColumns
 
 Feature = tuple[str, ...]  # A cross, or one column.
@@ -48,25 +50,21 @@ def tabulate_presence(
 ) -> FeaturePresence:
     """row_flags tells for each feature which of rows, which are not empty, have an entry of it."""
     selectors = _index_selectors(rows, columns)
-    group_indices, first_rows = np.zeros(rows.row_count, np.int64), np.zeros(1, np.int64)
-    for values, indices in selectors.values():
-        if len(values) > 1:
-            code_type = np.min_scalar_type(len(first_rows) * len(values))  # Permits a radix sort.
-            codes = (group_indices * len(values) + indices).astype(code_type)
-            _, first_rows, group_indices = np.unique(codes, return_index=True, return_inverse=True)
-    group_flags = np.zeros((len(row_flags), len(first_rows)), bool)
-    for flags, target in zip(row_flags.values(), group_flags, strict=True):
-        if len(target) == 1 or flags.all():
-            target[:] = flags.any()
-        else:
-            target[group_indices.compress(flags)] = True
-    masks = np.packbits(group_flags.T, axis=1, bitorder="little")
+    row_codes, code_count = _combine_selectors(selectors.values(), rows.row_count)
+    sample_rows = np.full(code_count, -1)
+    sample_rows[row_codes] = np.arange(rows.row_count)
+    used_codes = np.flatnonzero(sample_rows >= 0)
+    sample_rows = sample_rows[used_codes]  # One row of each group.
+    code_flags = np.zeros((len(row_flags), code_count), bool)
+    for flags, target in zip(row_flags.values(), code_flags, strict=True):
+        _flag_codes(row_codes, view_read_only(flags), len(used_codes), target)
+    masks = np.packbits(code_flags[:, used_codes].T, axis=1, bitorder="little")
 
     tables = {}
     for names in dict.fromkeys([(), *zip(selectors), tuple(selectors)]):
         if len(names) > 1 and len(masks) > MAX_GROUP_COUNT:
             continue
-        codes = selectors[names[0]][1][first_rows] if len(names) == 1 else np.arange(len(masks))
+        codes = selectors[names[0]][1][sample_rows] if len(names) == 1 else np.arange(len(masks))
         _, groups, positions = np.unique(
             codes * bool(names), return_index=True, return_inverse=True
         )
@@ -75,9 +73,36 @@ def tabulate_presence(
             np.bitwise_or.at(merged, positions, masks)
             tables[names] = {
                 tuple(selectors[name][0][selectors[name][1][row]] for name in names): mask.tobytes()
-                for row, mask in zip(first_rows[groups].tolist(), merged, strict=True)
+                for row, mask in zip(sample_rows[groups].tolist(), merged, strict=True)
             }
     return FeaturePresence(tuple(row_flags), tables)
+
+
+def _combine_selectors(
+    selectors: Iterable[tuple[Sequence[SelectorValue], NDArray[np.integer]]], row_count: int
+) -> tuple[NDArray[np.int64], int]:
+    """Return a code for each row's combination of values, and a bound of at most row_count."""
+    codes, code_count = np.zeros(row_count, np.int64), 1
+    for values, indices in selectors:
+        if len(values) > 1:
+            codes, code_count = codes * len(values) + indices, code_count * len(values)
+        if code_count > row_count:
+            distinct, codes = np.unique(codes, return_inverse=True)
+            code_count = len(distinct)
+    return codes, code_count
+
+
+@compile_lazy_kernel
+def _flag_codes(
+    codes: NDArray[np.int64], flags: NDArray[np.bool_], used_count: int, output: NDArray[np.bool_]
+) -> None:
+    """Flag the code of each flagged row. Most features reach all used_count codes early."""
+    for row in range(len(codes)):
+        if flags[row] > output[codes[row]]:
+            output[codes[row]] = True
+            used_count -= 1
+            if used_count == 0:
+                return
 
 
 def _index_selectors(
@@ -86,8 +111,10 @@ def _index_selectors(
     """Return each selector's values, and the index of each row's value."""
     selectors = dict[Selector, tuple[Sequence[SelectorValue], NDArray[np.integer]]]()
     if rows.times is not None:
-        intervals = np.unique(rows.times)
-        selectors[TIME_SELECTOR] = intervals.tolist(), intervals.searchsorted(rows.times)
+        starts = np.flatnonzero(np.append(True, rows.times[1:] != rows.times[:-1]))
+        intervals, indices = np.unique(rows.times[starts], return_inverse=True)
+        lengths = np.diff(starts, append=rows.row_count)
+        selectors[TIME_SELECTOR] = intervals.tolist(), indices.repeat(lengths)
     for name, labels in zip(columns.labels, rows.extra_labels, strict=True):
         selectors[LABEL_KIND, name] = (0, 1), (~np.isnan(labels)).view(np.uint8)
     for name, attribute in zip(columns.attributes, rows.attributes, strict=True):

@@ -239,6 +239,14 @@ def merge_sketches(first: RowSketch, second: RowSketch) -> RowSketch:
     )
 
 
+@delay_forks_during_first_call
+def load_merge_kernels() -> None:
+    """Load the kernels of merge_sketches, and no others."""
+    kernels = _import_kernels()
+    kernels.sample_windows(np.zeros((1, 3), np.uint64))
+    kernels.find_first_distinct(np.zeros(1, np.uint64), DIVERSE_ROW_COUNT)
+
+
 def _join_runs(first: Hashes, second: Hashes) -> Hashes:
     is_continued = int(first[-1, 0] == second[0, 0])
     runs = np.concatenate([first, second[is_continued:]])

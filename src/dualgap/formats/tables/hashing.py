@@ -31,6 +31,7 @@ from dualgap.formats.tables.hashing_kernels import (
     Offsets,
     compute_signed_log1p,
     cross_keys,
+    cross_scalar_keys,
     hash_cells,
     hash_integers,
 )
@@ -213,7 +214,7 @@ def _cross_features(columns: list[Field], names: tuple[str, ...]) -> Field:
     offsets, keys, is_present = columns[0]
     if all(column.offsets is offsets for column in columns):  # Only scalar columns share them.
         for _, other_keys, is_other_present in columns[1:]:
-            keys = cross_keys(offsets, keys, offsets, other_keys, len(keys))
+            keys = cross_scalar_keys(keys, other_keys)
             is_present = is_present & is_other_present
         return Field(offsets, keys, is_present)
     (offsets, keys), *others = present = [_select_present_keys(column) for column in columns]

@@ -195,6 +195,20 @@ def hash_integers(numbers: NDArray[np.int64], seeds: Keys) -> Keys:
     return keys
 
 
+@compile_inline_kernel
+def _cross_pair(left_key: Any, right_key: Any) -> Any:
+    return _finalize_state(_add_word(left_key + PRIME_5 + uint64(8), right_key))
+
+
+@compile_lazy_kernel
+def cross_scalar_keys(left_keys: Keys, right_keys: Keys) -> Keys:
+    """Like cross_keys for one key of each side in each row, which takes a third of the time."""
+    keys = np.empty(len(left_keys), uint64)
+    for row in range(len(keys)):
+        keys[row] = _cross_pair(left_keys[row], right_keys[row])
+    return keys
+
+
 @compile_lazy_kernel
 def cross_keys(
     left_offsets: Offsets, left_keys: Keys, right_offsets: Offsets, right_keys: Keys, count: int
@@ -204,8 +218,7 @@ def cross_keys(
     for row in range(len(left_offsets) - 1):
         for left in range(left_offsets[row], left_offsets[row + 1]):
             for right in range(right_offsets[row], right_offsets[row + 1]):
-                state = left_keys[left] + PRIME_5 + uint64(8)
-                keys[position] = _finalize_state(_add_word(state, right_keys[right]))
+                keys[position] = _cross_pair(left_keys[left], right_keys[right])
                 position += 1
     return keys
 
@@ -241,5 +254,6 @@ def load_hashing_kernels() -> None:
     convert_integers(pa.nulls(1, pa.binary()))
     hash_integers(offsets[:0], keys)
     cross_keys(offsets.copy(), keys, offsets.copy(), keys, 0)
+    cross_scalar_keys(keys, keys)
     compute_signed_log1p(np.empty(0))
     merge_fields([], 0, 1)

@@ -159,8 +159,10 @@ def select_dictionary(samples: Sequence[SampleCounts]) -> Dictionary:
 def _create_histogram(keys: NDArray[Any], counts: NDArray[np.int64]) -> _Histogram:
     """Keep the MAX_HISTOGRAM_SIZE most frequent keys, which bounds the size of a message."""
     if len(keys) > MAX_HISTOGRAM_SIZE:
-        kept = np.sort(np.argsort(-counts, kind="stable")[:MAX_HISTOGRAM_SIZE])
-        keys, counts = keys[kept], counts[kept]
+        min_count = np.sort(counts)[-MAX_HISTOGRAM_SIZE]
+        is_kept = counts > min_count
+        is_kept[np.flatnonzero(counts == min_count)[: MAX_HISTOGRAM_SIZE - is_kept.sum()]] = True
+        keys, counts = keys.compress(is_kept), counts.compress(is_kept)
     return _Histogram(keys.astype(np.int64).tobytes(), counts.tobytes())
 
 
