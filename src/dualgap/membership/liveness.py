@@ -47,7 +47,9 @@ class Membership:
         self.time = 0.0
         self.absence_seconds = IDLE_ABSENCE_SECONDS
         self.drained_nodes: Collection[str] = ()
-        # Nodes that get no work because of broken links to servers.
+        # For one end of each broken link to a server, the time for which its probes have failed.
+        self.cut_off_seconds: dict[str, float] = {}
+        # Those of them that get no new work from any job.
         self.cut_off_ids: Collection[str] = set()
         self.sent_byte_count = 0
         self._mean_delay = self._peak_delay = self._delay_time = 0.0
@@ -104,6 +106,9 @@ class Membership:
         timeout = max(self.absence_seconds, self.min_absence_seconds)
         self._min_heartbeat_time = max(self._min_heartbeat_time, self.time - timeout)
         return member.last_heartbeat_time >= self._min_heartbeat_time and not member.has_exited
+
+    def is_cut_off(self, node_id: str, min_seconds: float) -> bool:
+        return self.cut_off_seconds.get(node_id, -math.inf) >= min_seconds
 
     def is_suspended(self, member: Member) -> bool:
         return self.time < member.suspended_until or member.identity.node_id in self.cut_off_ids

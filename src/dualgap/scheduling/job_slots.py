@@ -100,6 +100,10 @@ class JobSlots:
             longest = max((item.absence_seconds for item in self.slots.values()), default=0.0)
             self._membership.absence_seconds = longest or IDLE_ABSENCE_SECONDS
 
+    def get_min_absence_seconds(self) -> float:
+        seconds = filter(None, (item.absence_seconds for item in self.slots.values()))
+        return min(seconds, default=IDLE_ABSENCE_SECONDS)
+
     def count_sent_bytes(self, slot: JobSlot) -> int:
         self.divide_sent_bytes()
         return math.floor(slot.sent_byte_count)

@@ -11,6 +11,8 @@ ROUNDS_PER_DEADLINE = 3
 # The fraction of its own rows that each survivor loads when 30% of the workers fail.
 RELOAD_FRACTION = 0.3 / 0.7
 TRANSFER_TIMEOUT_DEADLINES = 4
+# A probe of a link waits for half a deadline, or 4 s, so one suffices for a job with short rounds.
+CUT_OFF_DEADLINE_FRACTION = 0.4
 # Omitting rows from a pass, or having others scan them, costs this multiple of their time.
 LATE_ROW_COST = 1.5
 # A thread's time in a pass, for each unit of the cost in assignment.py.
@@ -64,6 +66,18 @@ class Timing:
     def get_stall_seconds(self) -> float:
         """Return the time for which a healthy worker may stall."""
         return max(MIN_DEADLINE_SECONDS / 2, self.absence_seconds, self.pass_seconds)
+
+    def get_silence_seconds(self) -> float:
+        """Return the time for which a worker without heartbeats keeps its blocks.
+
+        Each further round would omit its rows, or run them in backup tasks.
+        """
+        seconds = max(2 * self.get_stall_seconds(), self.get_round_seconds())
+        return min(seconds, self.get_deadline_seconds())
+
+    def get_cut_off_seconds(self) -> float:
+        """Return the time for which a node with a broken link keeps its blocks or shards."""
+        return CUT_OFF_DEADLINE_FRACTION * self.get_deadline_seconds()
 
     def get_transfer_timeout(self) -> float:
         return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()

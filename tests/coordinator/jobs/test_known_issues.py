@@ -55,10 +55,7 @@ class JobCluster(SmallCluster):
         raise KnownIssueError(f"after {timeout=} s: {job.round_count=}, {job.wait_reason=}")
 
 
-@pytest.mark.parametrize(
-    "has_large_job",
-    [False, pytest.param(True, marks=mark_known_issue("large-job-delays-reassignment"))],
-)
+@pytest.mark.parametrize("has_large_job", [False, True])
 def test_small_job_leaves_cut_off_workers_within_two_deadlines(monkeypatch, has_large_job):
     cluster = JobCluster(monkeypatch, {}, 7)
     machines, rules = cluster.simulation.cluster.machines, cluster.simulation.cluster.bus.rules

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
-from itertools import starmap
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import NamedTuple
 
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError
 from dualgap.membership.heartbeats import ListReachableNodes, NodeIdentity
 from dualgap.runtime.concurrency import gather_results
+from dualgap.scheduling.timing import CUT_OFF_DEADLINE_FRACTION
 
 logger = logging.getLogger(__name__)
 # The node ids of a caller and of a server.
@@ -49,16 +50,24 @@ def select_cut_off_nodes(
     return set() if selected >= set(worker_ids) or selected >= set(server_ids) else selected
 
 
-class LinkMonitor:
-    """Keeps membership.cut_off_ids and each server's has_exited current.
+class _Outage(NamedTuple):
+    """start_time is that of a link's first failed probe, and seconds ends with its last one."""
 
-    It probes all links while is_round_overdue, and each broken one until it works again.
+    start_time: float
+    seconds: float
+
+
+class LinkMonitor:
+    """Keeps the membership's cut_off_seconds and cut_off_ids, and each server's has_exited current.
+
+    It probes all links while is_round_overdue, with the timeout of the job with the shortest
+    rounds. It then probes each broken one until it works again, with that of the longest.
     """
 
     def __init__(self, term: Term, is_round_overdue: Callable[[], bool]) -> None:
         self._term, self._membership = term, term.membership
         self._is_round_overdue = is_round_overdue
-        self._broken_links: set[Link] = set()
+        self._broken_links: dict[Link, _Outage] = {}
 
     async def run(self) -> None:
         await gather_results(
@@ -86,11 +95,10 @@ class LinkMonitor:
                 continue
             servers = list(self._membership.list_live_nodes("server").values())
             workers = self._membership.list_live_nodes("worker").values()
-            probes = [self._probe_links(worker, servers) for worker in workers]
+            probes = dict.fromkeys(workers, servers)
             for index, server in enumerate(servers):
-                peers = (servers[index + 1 :] + servers[:index])[:PEER_COUNT]
-                probes.append(self._probe_links(server, peers))
-            self._update_links(await gather_results(probes))
+                probes[server] = (servers[index + 1 :] + servers[:index])[:PEER_COUNT]
+            await self._probe_nodes(probes, self._term.job_slots.get_min_absence_seconds())
             end_time = self._membership.time + interval
             interval = min(2 * interval, MAX_PROBE_INTERVAL)
             while self._is_round_overdue() and self._membership.time < end_time:
@@ -101,35 +109,57 @@ class LinkMonitor:
             await asyncio.sleep(MIN_PROBE_INTERVAL)
             if not self._broken_links:
                 continue
-            self._update_links([])
+            self._select_nodes()
             members, targets = self._membership.members, dict[NodeIdentity, list[NodeIdentity]]()
             for source, target in sorted(self._broken_links):
                 targets.setdefault(members[source].identity, []).append(members[target].identity)
-            self._update_links(await gather_results(starmap(self._probe_links, targets.items())))
+            await self._probe_nodes(targets, self._membership.absence_seconds)
+
+    async def _probe_nodes(
+        self, targets: Mapping[NodeIdentity, Sequence[NodeIdentity]], absence_seconds: float
+    ) -> None:
+        membership, links = self._membership, self._broken_links
+        # A node that only stalls for this long is absent anyway.
+        timeout = max(MIN_PROBE_TIMEOUT, absence_seconds, membership.min_absence_seconds)
+        start_time = membership.time
+        for result in await gather_results(
+            self._probe_links(source, nodes, timeout) for source, nodes in targets.items()
+        ):
+            for link, is_working in result.items():
+                first_time, seconds = links.pop(link, (start_time, timeout))
+                if not is_working:
+                    links[link] = _Outage(
+                        first_time, max(seconds, start_time - first_time + timeout)
+                    )
+        self._select_nodes()
 
     async def _probe_links(
-        self, source: NodeIdentity, targets: Sequence[NodeIdentity]
+        self, source: NodeIdentity, targets: Sequence[NodeIdentity], timeout: float
     ) -> dict[Link, bool]:
         """Return whether each link works, or nothing if source does not answer."""
-        membership, network = self._membership, self._term.context.network
-        # A node that only stalls for this long is absent anyway.
-        timeout = max(MIN_PROBE_TIMEOUT, membership.absence_seconds, membership.min_absence_seconds)
         with contextlib.suppress(DualgapError):
-            request = ListReachableNodes(tuple(targets), timeout)
+            request, network = (
+                ListReachableNodes(tuple(targets), timeout),
+                self._term.context.network,
+            )
             node_ids = await network.call(source.address, request, timeout + REPLY_TIMEOUT)
             return {(source.node_id, node.node_id): node.node_id in node_ids for node in targets}
         return {}
 
-    def _update_links(self, results: Sequence[dict[Link, bool]]) -> None:
+    def _select_nodes(self) -> None:
         """An absent node's links are forgotten, because it has no work anyway."""
         membership, links = self._membership, self._broken_links
-        for result in results:
-            links.difference_update(result)
-            links.update(link for link, is_working in result.items() if not is_working)
         workers, servers = (membership.list_live_nodes(role) for role in ("worker", "server"))
         live_ids = workers.keys() | servers.keys()
-        links -= {link for link in links if not live_ids.issuperset(link)}
-        node_ids = select_cut_off_nodes(links, workers, servers)
+        for link in [link for link in links if not live_ids.issuperset(link)]:
+            del links[link]
+        seconds = dict.fromkeys(select_cut_off_nodes(links, workers, servers), 0.0)
+        for link, outage in links.items():
+            for node_id in seconds.keys() & link:
+                seconds[node_id] = max(seconds[node_id], outage.seconds)
+        membership.cut_off_seconds = seconds
+        min_seconds = 2 * CUT_OFF_DEADLINE_FRACTION * membership.absence_seconds
+        node_ids = {key for key in seconds if seconds[key] >= min_seconds}
         if node_ids != membership.cut_off_ids:
             logger.warning("nodes_cut_off nodes=%s link_count=%d", sorted(node_ids), len(links))
             membership.cut_off_ids = node_ids

@@ -232,7 +232,9 @@ class ShardPool:
         membership = self._term.membership
         member = membership.members[node.node_id]
         is_cut_off = (
-            node.node_id in membership.cut_off_ids and node.node_id not in self._required_ids
+            node.node_id in membership.cut_off_ids
+            and node.node_id not in self._required_ids
+            and membership.is_cut_off(node.node_id, self._timing.get_cut_off_seconds())
         )
         return member.identity is node and membership.is_live(member) and not is_cut_off
 

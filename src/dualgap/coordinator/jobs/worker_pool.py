@@ -27,7 +27,13 @@ from dualgap.scheduling.history import find_block_ids
 from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.progress import split_stages
 from dualgap.scheduling.throughput import LONG_PASS_SECONDS, MIN_SHARE, SLOW_SHARE, AttemptTime
-from dualgap.scheduling.timing import RELOAD_FRACTION, SECONDS_PER_COST, Timing, count_quorum
+from dualgap.scheduling.timing import (
+    RELOAD_FRACTION,
+    ROUNDS_PER_DEADLINE,
+    SECONDS_PER_COST,
+    Timing,
+    count_quorum,
+)
 from dualgap.training.attempt import Attempt
 from dualgap.training.block_table import BlockTable
 from dualgap.training.manifest import DualGroup, GroupIndex, Manifest, Plan
@@ -96,9 +102,13 @@ class WorkerPool:
         # The time of the heartbeat after which each silent worker was last probed.
         self._probed_times: dict[str, float] = {}
         self._closed_id, self._closed_time = (0, 0), 0.0
+        # The workers that have reported in this attempt, and the time that the last quorum took.
+        self._reported_ids: set[str] = set()
+        self._quorum_seconds = 0.0
         # Loads would fetch the same rows as those tasks, and duals that they are about to replace.
         self.has_backup_pass, self._deferral_end_time = False, 0.0
         self._consecutive_errors = Counter[str]()
+        self._last_errors: dict[str, str] = {}
         self._evicted_ids: set[str] = set()
         self._joining_ids: set[str] = set()  # Idle workers that are loading their shares.
         # Errors since the last commit that no retry clears, by node. Another worker may avoid those
@@ -157,11 +167,16 @@ class WorkerPool:
     def record_success(self, worker_id: str) -> None:
         del self._consecutive_errors[worker_id]
         self._missed_times.pop(worker_id, None)
+        if not self._has_quorum():
+            self._reported_ids.add(worker_id)
+            if self._has_quorum():
+                self._quorum_seconds = self._term.membership.time - self._attempt_time
 
     def record_error(self, node_id: str, error: DualgapError, is_own_fault: bool = True) -> None:
         """Note a failed call. update_workers evicts the worker, or fails the job."""
         self.last_error = f"{node_id}: {error}"
         self._consecutive_errors[node_id] += is_own_fault
+        self._last_errors[node_id] = str(error)
         self.has_refused_write |= isinstance(error, DiskFullError)
         if node_id in self.workers and not isinstance(error, CallTimeoutError):
             self._tasks.start_task(self._probe_worker(node_id))
@@ -196,6 +211,7 @@ class WorkerPool:
             if worker_id not in scheduler.owned_blocks:
                 self._evict_worker(worker_id, "it is stopping")
         self._attempt_time, self._attempt_fractions = membership.time, scheduler.get_fractions()
+        self._reported_ids.clear()
         self._round_start_time += membership.time - start_time
 
     def finish_attempt(self, attempt: Attempt, attempt_times: AttemptTimes) -> None:
@@ -279,9 +295,21 @@ class WorkerPool:
             self.update_workers()
 
     async def _probe_worker(self, worker_id: str) -> None:
+        """The kernel of a stalled worker acknowledges the probe. That of a cut-off one does not,
+        so its connection fails after a few seconds, for which the timeout must suffice."""
         member = self._term.membership.members.get(worker_id)
-        if member and await self._term.probe_exit(member, self._timing.get_stall_seconds()):
+        if member and await self._term.probe_exit(member, self._timing.get_deadline_seconds()):
             self.changes.notify_waiters()
+
+    def _has_quorum(self) -> bool:
+        return len(self._reported_ids) >= count_quorum(len(self._attempt_fractions))
+
+    def _is_cut_off(self, worker_id: str) -> bool:
+        """Congestion stalls a link for seconds, and the first deadline of a job is an estimate."""
+        membership = self._term.membership
+        return worker_id in membership.cut_off_seconds and membership.is_cut_off(
+            worker_id, max(self._timing.get_cut_off_seconds(), self._quorum_seconds)
+        )
 
     def _is_live(self, member: Member) -> bool:
         """Beside a job with longer rounds, the membership allows a longer silence than this job."""
@@ -300,6 +328,7 @@ class WorkerPool:
             for worker_id, identity in sorted(membership.list_available_nodes("worker").items())
             if worker_id not in self.workers
             and identity not in self._failed_workers
+            and not self._is_cut_off(worker_id)
             and self._is_live(member := membership.members[worker_id])
             and (member.has_sent_keys or membership.time > FAILOVER_SECONDS)
         }
@@ -339,16 +368,17 @@ class WorkerPool:
         membership, identity = self._term.membership, self.workers[worker_id]
         member = membership.members.get(worker_id)
         if member is None or member.identity is not identity or member.has_exited:
-            self._evict_worker(worker_id, "it has exited")
+            self._evict_worker(worker_id, "it has exited, or its connection has failed")
             if self.has_backup_pass and not self._deferral_end_time:
                 self._deferral_end_time = membership.time + deadline_seconds
-        elif worker_id in membership.drained_nodes or worker_id in membership.cut_off_ids:
+        elif worker_id in membership.drained_nodes or self._is_cut_off(worker_id):
             self._evict_worker(worker_id, "it is drained or cut off")
         elif (
             self._consecutive_errors[worker_id] >= MAX_CONSECUTIVE_ERRORS
             or identity in self._failed_workers
         ):
-            self._evict_worker(worker_id, f"repeated errors; last: {self.last_error}", True)
+            reason = f"repeated errors; last: {self._last_errors[worker_id]}"
+            self._evict_worker(worker_id, reason, True)
         else:
             self._check_delay(member, deadline_seconds)
 
@@ -370,19 +400,23 @@ class WorkerPool:
         # A deadline that ends between two attempts leaves it a round of the next one to report.
         report_time = self._attempt_time + self._timing.get_round_seconds()
         is_round_missed = missed_time < self._attempt_time and membership.time > report_time
+        # Until two thirds have reported, all workers may be waiting for the servers.
+        is_round_missed = is_round_missed and self._has_quorum()
         silence_end_time = membership.time if is_round_missed else self._closed_time
-        if silence_end_time > missed_time + deadline_seconds:
+        report_seconds = max(deadline_seconds, ROUNDS_PER_DEADLINE * self._quorum_seconds)
+        if silence_end_time > missed_time + report_seconds:
             return self._evict_worker(worker_id, "it has sent no report for a deadline", True)
         is_stalled = membership.time < member.last_heartbeat_time + self._timing.pass_seconds
         if is_stalled or self._is_live(member):
             self._needs_plan |= self._silence_end_times.pop(worker_id, None) is not None
             self._needs_plan |= member.load.is_stopping and bool(self.shares.get(worker_id))
         elif worker_id not in self._silence_end_times:
-            self._silence_end_times[worker_id] = member.last_answered_time + deadline_seconds
+            end_time = member.last_answered_time + self._timing.get_silence_seconds()
+            self._silence_end_times[worker_id] = end_time
             self.scheduler.cancel_loads(worker_id)
             self._needs_plan = True
         if membership.time > self._silence_end_times.get(worker_id, math.inf):
-            self._evict_worker(worker_id, "it has sent no heartbeat for a deadline")
+            self._evict_worker(worker_id, "it has sent no heartbeat for a round")
 
     def _evict_worker(self, worker_id: str, reason: str, has_failed: bool = False) -> None:
         """A second eviction suspends the worker. has_failed does too, and minimizes its share."""
