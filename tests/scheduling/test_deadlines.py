@@ -131,22 +131,27 @@ def test_costly_backup_tasks_raise_the_threshold_of_a_race():
 
 
 @pytest.mark.parametrize(
-    ("worker_count", "seconds", "row_seconds", "is_overdue"),
+    ("worker_count", "slow_count", "seconds", "row_seconds", "has_limit"),
     [
-        (8, (2.0, 8.0), 30.0, True),
-        (8, (10.0,), 0.0, True),
-        (8, (2.0, 8.0), 12.0, False),
-        (8, (1.0,), 0.0, False),  # It has been silent since.
-        (16, (2.0, 8.0), 30.0, False),  # Backup tasks run its passes.
+        (8, 1, (2.0, 4.0), 40.0, True),
+        (8, 2, (2.0, 4.0), 40.0, True),
+        (8, 3, (2.0, 4.0), 40.0, False),  # The cause is probably not in those workers.
+        (8, 1, (2.0, 4.0), 12.0, False),
+        (8, 1, (6.0,), 0.0, False),  # It may only be reading duals.
+        (16, 1, (2.0, 4.0), 40.0, False),  # Backup tasks run its passes.
     ],
 )
-def test_only_a_very_slow_one_of_few_owners_is_overdue(
-    worker_count, seconds, row_seconds, is_overdue
+def test_very_slow_one_of_few_owners_gets_its_time_limit_before_any_report(
+    worker_count, slow_count, seconds, row_seconds, has_limit
 ):
-    times, owner_id = create_times([10.0] * (worker_count - 1), worker_count), str(worker_count - 1)
-    progress = TaskProgress(ATTEMPT_ID, seconds, 0.25 * bool(row_seconds), row_seconds)
-    record_heartbeats(times, owner_id, progress, 10.0)
-    assert times.list_overdue_owners() == [owner_id] * is_overdue
+    times = create_times([], worker_count, probes=())
+    for index in range(worker_count):
+        progress = TaskProgress(ATTEMPT_ID, (2.0, 4.0), 0.5, 8.0)
+        if index < slow_count:
+            progress = TaskProgress(ATTEMPT_ID, seconds, 0.1 * bool(row_seconds), row_seconds)
+        record_heartbeats(times, str(index), progress, 6.0)
+    expected = {str(index): 10.0 for index in range(slow_count * has_limit)}
+    assert times.compute_time_limits(times.forecast_owners(6.0)) == expected
 
 
 def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():

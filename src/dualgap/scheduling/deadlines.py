@@ -11,7 +11,7 @@ from dualgap.scheduling.assignment import MAX_BACKUP_WORKER_COUNT
 from dualgap.scheduling.job_slots import OPERATION
 from dualgap.scheduling.progress import StageSeconds, estimate_stages, split_stages
 from dualgap.scheduling.throughput import NOISE_SECONDS
-from dualgap.scheduling.timing import MIN_DEADLINE_SECONDS, Timing, compute_deadline, count_quorum
+from dualgap.scheduling.timing import Timing, compute_deadline, count_quorum
 from dualgap.solver.parameters import StepKind
 from dualgap.training.attempt import Attempt, Task
 
@@ -21,8 +21,6 @@ LATE_FACTOR = 1.5
 # Until half of its owner's tasks have ended, a backup task is late after this multiple of others'
 # time. A pass closes after this multiple of the time at which its owners are late.
 TIMEOUT_FACTOR = 2.0
-# An owner is overdue if it has started no row, or needs this multiple of the typical time for them.
-OVERDUE_FACTOR = 3.5
 # Backup tasks also load and number their rows, which multiplies the time that the owner needs.
 BACKUP_COST = 3.0
 # Each task also takes this long for each shard, up to this limit, however few rows it has.
@@ -186,11 +184,8 @@ class AttemptTimes:
         if count - len(pending) < count_quorum(count):
             return Deadlines()
         missing = [key for key in attempt.groups if key not in attempt.reports] or [*attempt.groups]
-        weights = (
-            (max(1.0, self._work[key]) + self._added_work[key]) * (1 + self.job_counts[key])
-            for key in missing
-        )
-        median = self._estimate_median(len(pending)) * max(weights, default=1.0)
+        weight = max(map(self._get_weight, missing), default=1.0)
+        median = self._estimate_median(len(pending)) * weight
         # A needless race in an evaluation stores nothing, and delays no preparation of a pass.
         is_evaluation = attempt.request.phase == "evaluation"
         noise_seconds = min(NOISE_SECONDS, median / 2) if is_evaluation else NOISE_SECONDS
@@ -199,7 +194,7 @@ class AttemptTimes:
             deadline = compute_deadline(median, missing_count, count, noise_seconds)
             return max(deadline, LATE_FACTOR * median + noise_seconds, 2 * self._obstruction_time)
 
-        if not self.allows_backups and attempt.request.parameters.kind != StepKind.REPAIR:
+        if self._takes_partial_work():
             deadline = compute_deadline(median, len(pending), count)
             # The pending workers learn their time limit only with the last report of another.
             close_time = max(deadline, self._last_report_time) + deadline - median
@@ -253,19 +248,23 @@ class AttemptTimes:
             and (0 < progress.fraction < 1 or progress.remaining_seconds)
         }
 
-    def list_overdue_owners(self) -> list[str]:
-        """Return those without a report whose rows the next passes would probably omit."""
-        typical = self._get_typical_stages()
-        is_small = self._owner_count < MIN_BACKUP_PASS_OWNER_COUNT
-        if not (typical and is_small and OVERDUE_FACTOR * sum(typical) > MIN_DEADLINE_SECONDS):
-            return []
-        return [
-            key
-            for key, (*_, (progress, _)) in self._progress.items()
-            if key not in self._attempt.reports
-            and 2 * sum(progress.seconds) > sum(typical)  # Otherwise it may only have paused.
-            and not 0 < progress.row_seconds < OVERDUE_FACTOR * typical.rows * self._work[key]
-        ]
+    def compute_time_limits(self, forecast: Mapping[str, float]) -> dict[str, float]:
+        """Return one for each owner whose rows are too slow for a pass without backup tasks.
+
+        A slow worker also sends slowly, so it must stop its rows before the others have reported.
+        """
+        end_times, count = [*self._owner_seconds, *forecast.values()], self._owner_count
+        if not self._takes_partial_work() or len(end_times) < max(2, count_quorum(count)):
+            return {}
+        median = statistics.median_low(end_times)
+        late_time = LATE_FACTOR * compute_deadline(median, 1, count)
+        limits = {
+            key: median * self._get_weight(key)
+            for key, end_time in forecast.items()
+            if end_time > late_time * self._get_weight(key)
+            and all(progress.row_seconds for progress, _ in self._progress[key])
+        }
+        return limits if len(limits) <= self._race_limit else {}
 
     def compute_free_times(
         self, worker_ids: Iterable[str], forecast: Mapping[str, float], time: float
@@ -356,6 +355,14 @@ class AttemptTimes:
         if len(self._backup_seconds) >= max(1, len(tasks)):
             timeout = TIMEOUT_FACTOR * statistics.median_high(self._backup_seconds) + NOISE_SECONDS
         return [key for key, task in tasks.items() if is_late(key, task)]
+
+    def _takes_partial_work(self) -> bool:
+        return not self.allows_backups and self._attempt.request.parameters.kind != StepKind.REPAIR
+
+    def _get_weight(self, owner_id: str) -> float:
+        """Return the multiple of the median time in which the owner is not slow."""
+        work = max(1.0, self._work[owner_id]) + self._added_work[owner_id]
+        return work * (1 + self.job_counts[owner_id])
 
     def _get_typical_stages(self) -> StageSeconds | None:
         """Before enough reports, use the progress once most owners are far enough."""

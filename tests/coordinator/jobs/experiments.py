@@ -53,14 +53,14 @@ class Experiment:
             if address == worker_id and isinstance(request, RunAttempt)
         ]
 
-    def slow_down_worker(self, is_slow, factor=25):
+    def slow_down_worker(self, is_slow, factor=25, normal_factor=1):
         """is_slow receives the number of committed rounds."""
 
         def set_speed(source, target, name):
             if (target, name) == ("worker-0", "RunAttempt"):
                 round_count = self.states[-1].jobs[-1].round_count
                 self.cluster.machines[target].loop.slowdown_factor = (
-                    factor if is_slow(round_count) else 1
+                    factor if is_slow(round_count) else normal_factor
                 )
 
         self.cluster.bus.send_observers.append(set_speed)

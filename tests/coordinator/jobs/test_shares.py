@@ -340,18 +340,21 @@ def test_slow_worker_has_its_small_share_in_the_next_job(experiment, has_new_lea
 
 
 @pytest.mark.parametrize(("slowdown", "keeps_share"), [(2, True), (8, False)])
-def test_statistics_that_would_overrun_a_deadline_move_blocks_before_the_first_pass(
+def test_first_pass_omits_no_row_and_blocks_move_only_if_it_confirms_slow_statistics(
     experiment, slowdown, keeps_share
 ):
     async def run_job():
         for machine in experiment.cluster.list_machines("worker"):
             machine.loop.slowdown_factor = 20  # Three rounds then exceed the minimum deadline.
-        experiment.slow_down_worker(lambda _: True, 20 * slowdown)
-        await experiment.run_job("first", gap=0.05)
-        statistics, first_pass = experiment.list_counts()[:2]
-        assert statistics == EQUAL_COUNT
-        assert first_pass == EQUAL_COUNT if keeps_share else 0 < first_pass < EQUAL_COUNT / 2
-        assert experiment.block_counts[2].total() == BLOCK_COUNT
+        experiment.slow_down_worker(lambda _: True, 20 * slowdown, 20)
+        await experiment.run_job("first")
+        statistics, first_pass, second_pass = experiment.list_counts()[:3]
+        assert statistics == first_pass == EQUAL_COUNT
+        expected_counts = [EQUAL_COUNT] if keeps_share else range(1, EQUAL_COUNT // 2)
+        assert second_pass in expected_counts, experiment.list_counts()
+        assert experiment.block_counts[3].total() == BLOCK_COUNT
+        rounds = experiment.states[-1].list_rounds(experiment.get_job())
+        assert slowdown == 2 or not rounds[1].unevaluated_block_count
 
     experiment.simulation.run_scenario(run_job)
 

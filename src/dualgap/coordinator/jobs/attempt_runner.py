@@ -20,7 +20,8 @@ from dualgap.training.attempt import NO_WORKER, Attempt, Task
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.messages import Phase, RunAttempt
 
-# After this many consecutive attempts without an owner's report, no pass omits its rows.
+# After this many consecutive attempts without an owner's report, no pass omits its rows. The
+# statistics count as that many, because rows that the first pass omits cost two rounds.
 MAX_MISSED_COUNT = 2
 OwnedBlocks = Mapping[str, tuple[int, ...]]
 
@@ -146,7 +147,9 @@ class AttemptRunner:
             self._late_ids = {base: list(filter(attempt.list_missing_blocks, attempt.groups))}
         if not is_evaluation:
             missed_ids = attempt.groups.keys() - attempt.reports
-            self._missed_counts = Counter({key: self._missed_counts[key] + 1 for key in missed_ids})
+            count = MAX_MISSED_COUNT if attempt.request.phase == "statistics" else 1
+            counts = self._missed_counts
+            self._missed_counts = Counter({key: counts[key] + count for key in missed_ids})
         attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * seconds)
         return times
 

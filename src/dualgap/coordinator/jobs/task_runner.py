@@ -69,6 +69,7 @@ class TaskRunner:
         self._open_ids = dict.fromkeys(attempt.tasks)
         request = attempt.request
         self._revision = ReviseAttempt(request.attempt_id, 0, math.inf, request.shards)
+        self._time_limits: dict[str, float] = {}  # Those of single owners.
         self._start_times = term.context.get_monotonic_time(), term.membership.time
 
     async def run_tasks(self, late_ids: Iterable[str]) -> float:
@@ -89,10 +90,11 @@ class TaskRunner:
                 deadlines = self._times.compute_deadlines()
                 if deadlines.late_seconds < math.inf:
                     late_seconds = deadlines.late_seconds
-                self._update_tasks(deadlines)
+                forecast = self._times.forecast_owners(self._get_elapsed_seconds())
+                self._update_tasks(deadlines, forecast)
                 if self._is_closed(deadlines):
                     break
-                self._revise_attempt(deadlines)
+                self._revise_attempt(deadlines, self._times.compute_time_limits(forecast))
                 timeout = self._term.get_tick_seconds()
                 seconds = self._get_elapsed_seconds()
                 remaining = (time - seconds + 0.001 for time in deadlines if time > seconds)
@@ -156,14 +158,14 @@ class TaskRunner:
             or all(self._is_silent(task.worker_id, silence_seconds) for task in tasks)
         )
 
-    def _update_tasks(self, deadlines: Deadlines) -> None:
+    def _update_tasks(self, deadlines: Deadlines, forecast: Mapping[str, float]) -> None:
         """Cancel the tasks that others have finished, and divide those that are late."""
         attempt, seconds = self._attempt, self._get_elapsed_seconds()
         silence_seconds = self._times.compute_silence_seconds(seconds)
         race_count = self._times.count_allowed_races()
         late_backups = set(self._times.list_late_backups(seconds))
         late_tasks: set[str] = set()
-        forecast, is_blocked = self._times.forecast_owners(seconds), False
+        is_blocked = False
         if seconds > deadlines.late_seconds:
             missing_ids = attempt.groups.keys() & (attempt.pending_tasks.keys() | self._failed_ids)
             self._times.record_missing_owners(len(missing_ids))
@@ -288,7 +290,7 @@ class TaskRunner:
         address, timeout = self._workers[worker_id].address, self._attempt.request.timeout
         self._notifications.start_task(self._term.context.network.call(address, request, timeout))
 
-    def _revise_attempt(self, deadlines: Deadlines) -> None:
+    def _revise_attempt(self, deadlines: Deadlines, limits: Mapping[str, float]) -> None:
         """A pass takes the partial work of the late owners if no others can finish their blocks."""
         self._shards.replace_lost_servers()
         sent, servers = self._revision, self._shards.get_servers()
@@ -300,12 +302,15 @@ class TaskRunner:
                 limit = deadlines.late_seconds
         if servers != sent.shards:
             self._times.record_obstruction(seconds)
-        elif limit == sent.time_limit_seconds:
+        elif limit == sent.time_limit_seconds and limits.keys() <= self._time_limits.keys():
             return
+        self._time_limits = {**limits, **self._time_limits}
         self._revision = ReviseAttempt(sent.attempt_id, sent.revision + 1, limit, servers)
         tasks = self._attempt.pending_tasks.values()
         for worker_id in dict.fromkeys(task.worker_id for task in tasks):
-            self._send_notification(worker_id, self._revision)
+            own_limit = min(limit, self._time_limits.get(worker_id, math.inf))
+            revision = replace(self._revision, time_limit_seconds=own_limit)
+            self._send_notification(worker_id, revision)
 
     async def _call_worker(self, task_id: str, request: RunAttempt | RunTask) -> None:
         attempt, pool, network = self._attempt, self._pool, self._term.context.network

@@ -247,10 +247,6 @@ class WorkerPool:
         times = {key: time for key, time in times.items() if key not in shared_ids}
         if len(times) >= quorum:
             self._throughput.record_attempt(times, deadline_seconds, self._timing.pass_seconds)
-            # Rows that the first pass omits cost two rounds, so this awaits no second attempt.
-            for key in attempt_times.list_overdue_owners():
-                if attempt.request.phase == "statistics" and key not in shared_ids:
-                    self._throughput.set_speed(key, MIN_SHARE)
         missed_delay = MISSED_ROUNDS * self._timing.get_round_seconds() / deadline_seconds
         for key in filter(self.shares.get, sorted(missed_ids)):
             if key in members and members[key].last_answered_time > self._attempt_time:
