@@ -5,7 +5,6 @@ import mmap
 
 import numpy as np
 import pytest
-from scipy import sparse
 
 from benchmarks.matrices import convert_to_csr
 from dualgap.rows.decay import Decay
@@ -24,38 +23,10 @@ from dualgap.solver.local.block_table import (
     list_tiles,
     pack_rows,
 )
-from dualgap.solver.local.chunks import Visits, check_chunk, create_chunk, shuffle_chunk
+from dualgap.solver.local.chunks import Visits, check_chunk, create_chunk
 from dualgap.solver.local.decoder import decode_chunk, list_uncoded_items
 from tests.rows.sections import read_offsets
-from tests.solver.decoder_rows import FEATURE_COUNT, generate_rows
-
-
-def read_chunks(table, visits, private_features, selection, shuffle_seed=0):
-    """Return the positions, the fields and the matrix without the dense block."""
-    decoded, shuffled = create_chunk(table), create_chunk(table)
-    positions, fields, entries, index = [], [], [], 0
-    while index < len(visits.tiles):
-        index, chunk = decode_chunk(table, visits, index, decoded), decoded
-        check_chunk(chunk, selection)
-        if shuffle_seed:
-            shuffle_chunk(decoded, shuffle_seed, chunk := shuffled)
-        count = chunk.status[chunks.ROW_COUNT]
-        for items, ends in zip(
-            (chunk.private, chunk.shared, chunk.valued), chunk.ends, strict=True
-        ):
-            rows = len(positions) + np.arange(count).repeat(np.diff(ends[: count + 1]))
-            numbers = items[: len(rows)].astype(int) + SHARED * (items is chunk.shared)
-            values = chunk.values[: len(rows)] if items is chunk.valued else np.ones(len(rows))
-            assert items is not chunk.valued or not np.isin(values, [0, 1]).any()
-            features = private_features[numbers * (numbers < SHARED)]
-            features = np.where(numbers < SHARED, features, numbers - SHARED)
-            entries.append(np.c_[values, rows, features][numbers > 0])
-        positions += chunk.positions[:count].tolist()
-        fields.append(chunk.fields[:, :count].copy())
-    values, *indices = np.vstack(entries).T
-    shape = len(positions), FEATURE_COUNT
-    matrix = sparse.csr_array((values, np.array(indices, int)), shape)
-    return np.array(positions), np.hstack(fields), matrix
+from tests.solver.decoder_rows import FEATURE_COUNT, generate_rows, read_chunks
 
 
 @pytest.mark.parametrize("order", ["sequential", "masked", "shuffled"])

@@ -8,7 +8,7 @@ import pytest
 from scipy import sparse
 
 from dualgap.rows.matrices import create_rows
-from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
+from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, create_dictionary
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 from dualgap.solver.local import feature_space, pass_runner, ranked_copies
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock, pack_rows
@@ -152,12 +152,13 @@ def test_corrupt_copy_does_not_get_a_valid_checksum_from_a_shift(has_ranks):
     assert not space.create_table([BlockSelection(0)]).has_ranks
 
 
-def run_refreshes(hour_count):
-    """Yield each job of a sliding window, after its passes. Each hour has its own dictionary."""
+def run_refreshes(hour_count, dictionary=None):
+    """Yield each job of a sliding window, after its passes. Hours have their own dictionaries
+    by default."""
     hours, blocks, options = {}, {}, {}
     for hour in range(20 + hour_count):
         hours[hour] = generate_hour(hour, 150)
-        blocks[hour] = pack_rows(hours[hour])
+        blocks[hour] = pack_rows(hours[hour], dictionary)
         hours.pop(hour - 20, None)
         if len(hours) == 20:
             job = create_hourly_job(dict(hours), {key: blocks[key] for key in hours}, **options)
@@ -174,12 +175,13 @@ def test_refreshes_copy_only_their_added_blocks_and_give_the_same_models(has_ran
         copied_counts.append(len(set(blocks := list(blocks))))
         unmap_blocks(blocks)
 
+    dictionary = create_dictionary(generate_hour(0, 150))
     copied_counts, unmap_blocks = [], ranked_copies.unmap_blocks
     monkeypatch.setattr(ranked_copies, "unmap_blocks", record_blocks)
-    models = [job.get_model()[0].tobytes() for job in run_refreshes(4)]
+    models = [job.get_model()[0].tobytes() for job in run_refreshes(4, dictionary)]
     assert set(has_ranks) == {True} and sum(copied_counts) == 20 + 4
     monkeypatch.setattr(feature_space, "_MIN_UNCACHED_BYTE_COUNT", 2**40)
-    assert [job.get_model()[0].tobytes() for job in run_refreshes(4)] == models
+    assert [job.get_model()[0].tobytes() for job in run_refreshes(4, dictionary)] == models
 
 
 def test_idle_time_spares_refreshes_a_new_numbering(has_ranks):

@@ -27,6 +27,7 @@ from dualgap.solver.local.numbering import EMPTY_NUMBERING, Numbering, move_rows
 from dualgap.solver.local.pass_runner import PassRows, PassRunner
 from dualgap.solver.local.rank_shifts import create_shifts
 from dualgap.solver.local.ranked_copies import RankedCopies
+from dualgap.solver.local.recoding import Recoder
 from dualgap.solver.local.records import create_records
 from dualgap.solver.local.scans import EVALUATION, UNSET_DUAL, Limbs, Scan, ThreadSums, scan_tiles
 from dualgap.solver.local.shard_features import divide_numbering
@@ -57,7 +58,8 @@ def load_block_kernels() -> None:
     space.create_table(selection, 2)
     old, new = Numbering(np.array([1, 1 << 32]), 1), Numbering(np.array([3, 2 << 32]), 2)
     move_rows(np.zeros(2), old, new, space.record_memory)
-    RankedCopies((), space.threads).update_blocks(space.blocks, space.numbering)
+    recoder = Recoder(Targets(()), EMPTY_NUMBERING, np.zeros(1, np.uint32))
+    RankedCopies((), space.threads).update_blocks(space.blocks, space.numbering, recoder)
     create_shifts(old, new, space.threads)
     pass_rows = PassRows(selection, [block], create_table([block], selection, Targets(())))
     repair, generator = IntegerRepair(0, (0,), (0.0,)), np.random.default_rng(0)

@@ -27,6 +27,8 @@ SHARED, DENSE, TARGET_MASK = 2**31, 2**31 + 2**30, 2**30 - 1
 # A tile is identified by block << TILE_SHIFT | its index in that block.
 TILE_SHIFT, TILE_MASK = 32, 2**32 - 1
 DENSE_FILTER_MASK = 4095
+# As the identity_count of a recoded block, this exceeds every item that its tiers can have.
+_RECODED_IDENTITY_COUNT = 2**20
 
 # The ranges are those of the block's dictionary in BlockTable.targets and BlockTable.numbers.
 # interval_address is 0, or locates each row's index in the factors from factor_start on.
@@ -80,12 +82,13 @@ class PageSource(Protocol):
 class PackedBlock:
     """A block whose digest has been verified. content may be mapped from a file.
 
-    A block with a source is streamed: see windows.py. One that has_ranks is of ranked_copies.py.
+    A block with a source is streamed: see windows.py. One that has_ranks is of ranked_copies.py,
+    and may be recoded: see recoding.py.
     tile_offsets has the start of each tile and the end of the last. It is a copy, so that a visit
     reads no other pages than those of its tile.
     """
 
-    has_ranks = False
+    has_ranks = is_recoded = False
 
     def __init__(
         self,
@@ -233,10 +236,12 @@ def create_table(
             intervals = indices.ctypes.data, len(factors)
             factors += item.decay.compute_factors(starts).tolist()
         sizes = header.byte_count, header.seed, header.row_count, header.label_count
-        ranges = *dictionaries[block.dictionary], *intervals
+        ranges = dictionaries[block.dictionary]
+        if block.is_recoded:
+            ranges = *ranges[:-1], _RECODED_IDENTITY_COUNT
         terms = *item.weight_scales, item.margin_shift
         addresses = block.address, block.offsets_address
-        records.append((*addresses, *sizes, block.label_index, *ranges, *terms))
+        records.append((*addresses, *sizes, block.label_index, *ranges, *intervals, *terms))
     dense_filter = np.zeros(DENSE_FILTER_MASK + 1, np.uint8)
     dense_filter[targets.dense_keys >> 32 & DENSE_FILTER_MASK] = 1
     return BlockTable(

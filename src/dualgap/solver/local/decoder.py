@@ -1,4 +1,4 @@
-"""Decodes tiles into a chunk. No other kernel of the solver knows the format of a block.
+"""Decodes tiles into a chunk. Only the kernels that write copies also know the format of a block.
 
 A block may be mapped from a failing disk, so each visit copies the tile and compares the copy's
 checksum. Whatever its content, no access is out of bounds: every count, width and end is checked.
@@ -109,7 +109,7 @@ def list_uncoded_items(
         _prefetch_tiles(table, visits, start)
         tile, start = visits.tiles[start], start + 1
         block, count = table.blocks[np.uint64(tile >> TILE_SHIFT)], 0
-        position, end = _copy_tile(table, tile, chunk)
+        position, end = copy_tile(table, tile, chunk)
         size = min(TILE_ROW_COUNT, block.row_count - TILE_ROW_COUNT * (tile & TILE_MASK))
         for kind in range(LIST_COUNT):
             if position < end:
@@ -166,7 +166,7 @@ def _prefetch_tiles(table: BlockTable, visits: Visits, index: int) -> None:
 
 
 @compile_inline_kernel
-def _copy_tile(table: BlockTable, tile: int, chunk: Chunk) -> tuple[int, int]:
+def copy_tile(table: BlockTable, tile: int, chunk: Chunk) -> tuple[int, int]:
     """Return the address and the end of a private copy, which is empty if the tile is corrupt."""
     block, content = table.blocks[np.uint64(tile >> TILE_SHIFT)], chunk.buffers.content
     offsets = load_word(_locate_offsets(table, tile))
@@ -190,12 +190,12 @@ def _locate_field(chunk: Chunk, field: int, row: int) -> Any:
 def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: int) -> int:
     """Append the tile's rows to the first rows of chunk. Return their total, or -1."""
     block, index = table.blocks[np.uint64(tile >> TILE_SHIFT)], tile & TILE_MASK
-    position, end = _copy_tile(table, tile, chunk)
+    position, end = copy_tile(table, tile, chunk)
     if position >= end:
         return -1
     first_row = TILE_ROW_COUNT * index
     size = min(TILE_ROW_COUNT, block.row_count - first_row)
-    position, starts, has_moved = _unpack_lists(table, block, position, end, size, chunk)
+    position, starts, has_moved = unpack_lists(table, block, position, end, size, chunk)
     column_count = _unpack_fields(table, block, position, end, starts[-1], size, chunk, first)
     if column_count < 0:
         return -1
@@ -224,7 +224,7 @@ def _decode_tile(table: BlockTable, tile: int, mask: int, chunk: Chunk, first: i
 
 
 @compile_inline_kernel
-def _unpack_lists(
+def unpack_lists(
     table: BlockTable, block: Any, position: int, end: int, size: int, chunk: Chunk
 ) -> tuple[int, tuple[int, ...], bool]:
     """Fill the buffers counts and items. Coded and valued items become targets.
@@ -245,7 +245,7 @@ def _unpack_lists(
         width, base = read_width(position), TIER_BASES[min(kind, TIER_COUNT - 1)]
         is_valid = width <= MAX_WIDTH - (kind != VALUED) and position < end
         if kind < TIER_COUNT and count:
-            is_valid &= base + (1 << width) <= block.target_count
+            is_valid &= base + (1 << width) <= max(block.target_count, block.identity_count)
         if not is_valid or total + count > table.max_tile_nonzero_count:
             return end + 1, (0, 0, 0, 0, 0, 0), False
         address = get_array_address(buffer) + 4 * total
@@ -343,7 +343,7 @@ def _find_target(table: BlockTable, feature: int) -> int:
 
 
 @compile_inline_kernel
-def _append_items(target: int, source: int, count: int) -> tuple[int, int]:
+def append_items(target: int, source: int, count: int) -> tuple[int, int]:
     """Copy count uint32, and up to 16 more. Return the addresses after them."""
     copy_line(target, source)
     if count > _LINE_ITEM_COUNT:
@@ -405,7 +405,7 @@ def _merge_binary_lists(starts: tuple[int, ...], size: int, chunk: Chunk, first:
         shared_ends[0] + 0,
     )
     shared = get_array_address(chunk.shared) + 4 * shared_end
-    _append_items(shared, tier_0 + 4 * starts[3], starts[4] - starts[3])
+    append_items(shared, tier_0 + 4 * starts[3], starts[4] - starts[3])
     for row in range(TILE_ROW_COUNT):
         count = np.int32(0)
         for kind in range(VALUED):
@@ -420,10 +420,10 @@ def _merge_binary_lists(starts: tuple[int, ...], size: int, chunk: Chunk, first:
     for row in range(size):
         prevent_unrolling()
         address = private + 4 * end
-        address, tier_3 = _append_items(address, tier_3, counts[3 * TILE_ROW_COUNT + row] + 0)
-        address, tier_2 = _append_items(address, tier_2, counts[2 * TILE_ROW_COUNT + row] + 0)
-        address, tier_1 = _append_items(address, tier_1, counts[TILE_ROW_COUNT + row] + 0)
-        address, tier_0 = _append_items(address, tier_0, counts[row] + 0)
+        address, tier_3 = append_items(address, tier_3, counts[3 * TILE_ROW_COUNT + row] + 0)
+        address, tier_2 = append_items(address, tier_2, counts[2 * TILE_ROW_COUNT + row] + 0)
+        address, tier_1 = append_items(address, tier_1, counts[TILE_ROW_COUNT + row] + 0)
+        address, tier_0 = append_items(address, tier_0, counts[row] + 0)
         padding = create_pointer(address, np.uint32)
         for entry in range(PRIVATE_GROUP_SIZE):
             padding[entry] = 0
@@ -459,12 +459,12 @@ def _merge_lists(
     )
     for index in range(size):
         address = private + 4 * firsts[PRIVATE_ENDS]
-        address, tier_3 = _append_items(address, tier_3, _to_int64(counts[3, index]))
-        address, tier_2 = _append_items(address, tier_2, _to_int64(counts[2, index]))
-        address, tier_1 = _append_items(address, tier_1, _to_int64(counts[1, index]))
-        address, tier_0 = _append_items(address, tier_0, _to_int64(counts[0, index]))
+        address, tier_3 = append_items(address, tier_3, _to_int64(counts[3, index]))
+        address, tier_2 = append_items(address, tier_2, _to_int64(counts[2, index]))
+        address, tier_1 = append_items(address, tier_1, _to_int64(counts[1, index]))
+        address, tier_0 = append_items(address, tier_0, _to_int64(counts[0, index]))
         count = _to_int64(counts[UNCODED, index])
-        _, uncoded = _append_items(shared + 4 * firsts[SHARED_ENDS], uncoded, count)
+        _, uncoded = append_items(shared + 4 * firsts[SHARED_ENDS], uncoded, count)
         ends = address - private >> 2, firsts[SHARED_ENDS] + count, firsts[VALUED_ENDS]
         valued_first, valued_entry = valued_entry, valued_entry + counts[VALUED, index]
         if not mask >> index & 1:

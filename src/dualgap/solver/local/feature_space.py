@@ -59,6 +59,7 @@ from dualgap.solver.local.numbering import (
     sort_features,
 )
 from dualgap.solver.local.ranked_copies import RankedCopies, unmap_blocks
+from dualgap.solver.local.recoding import Recoder
 
 # An addition to a record that another core has used costs 20 times as much as one to a copy.
 MAX_PRIVATE_COUNT = 2**18
@@ -213,7 +214,9 @@ class FeatureSpace:
         """
         self.update_numberings()
         if self.lacks_copies():
-            self._copies.update_blocks(self.blocks, self.numbering, is_awaited)
+            self._copies.update_blocks(
+                self.blocks, self.numbering, self._create_recoder(), is_awaited
+            )
             self._tables = {} if self._copies.blocks else self._tables
         return bool(self._copies.blocks)
 
@@ -234,12 +237,9 @@ class FeatureSpace:
         """
         self.update_numberings()
         if self._tables.get(thread_count, (None,))[0] != selection:
-            if thread_count not in self._spread_targets:
-                arguments = self.private_features, self.find_spread_features(thread_count)
-                self._spread_targets[thread_count] = Targets(self.dense_features, *arguments)
             self._update_copies()
             blocks = [(self._copies.blocks or self.blocks)[item.key] for item in selection]
-            table = create_table(blocks, selection, self._spread_targets[thread_count])
+            table = create_table(blocks, selection, self._get_targets(thread_count))
             self._tables[thread_count] = list(selection), table
         return self._tables[thread_count][1]
 
@@ -314,7 +314,24 @@ class FeatureSpace:
         if 2 * len(self._copies.blocks) < len(self.blocks):
             self._copies.discard_blocks()
         elif self._copies.blocks and not self._tables:
-            self._copies.update_blocks(self.blocks, self.numbering)
+            self._copies.update_blocks(self.blocks, self.numbering, self._create_recoder())
+
+    def _create_recoder(self) -> Recoder | None:
+        """Return None if no block would gain from it.
+
+        What is spread over all threads is also spread over fewer, and stays so until a reset.
+        """
+        if len(self._digests) < 2 or len(self._copies.blocks) == len(self.blocks):
+            return None
+        special, is_spread = self.special_features, self.find_spread_features(self.threads.count)
+        numbers = special.private_numbers * is_spread[special.private_numbers]
+        return Recoder(self._get_targets(self.threads.count), special.private, numbers)
+
+    def _get_targets(self, thread_count: int) -> Targets:
+        if thread_count not in self._spread_targets:
+            arguments = self.private_features, self.find_spread_features(thread_count)
+            self._spread_targets[thread_count] = Targets(self.dense_features, *arguments)
+        return self._spread_targets[thread_count]
 
     def _get_rows(self, keys: Collection[int]) -> TableRows:
         selection = [BlockSelection(key) for key in self.blocks if key in keys]

@@ -5,8 +5,8 @@ never exceeds its feature, so every array keeps its width. When the numbering gr
 shifted in place, which costs less than finding them in one pass (journal/surviving-copies.md).
 """
 
-import copy
 import mmap
+import threading
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import pairwise, starmap
 from operator import attrgetter
@@ -40,6 +40,7 @@ from dualgap.solver.local.numbering import (
     replace_by_ranks,
 )
 from dualgap.solver.local.rank_shifts import NO_SHIFTS, RankShifts, create_shifts, shift_ranks
+from dualgap.solver.local.recoding import BlockCopy, Recoder
 from dualgap.storage.file_maps import find_map
 
 # The columns of an array with a row for each tile. They are addresses, and a number of items.
@@ -118,6 +119,7 @@ class RankedCopies:
         self,
         originals: Mapping[int, PackedBlock],
         numbering: Numbering,
+        recoder: Recoder | None = None,
         is_awaited: Callable[[], bool] = lambda: False,
     ) -> None:
         """Have a copy of each of originals. numbering is a superset of the last one.
@@ -129,7 +131,7 @@ class RankedCopies:
         compacted = [segment for segment in self._segments if segment.has_gaps]
         for segment in compacted:
             segment.compact_blocks()
-        if self._shift_ranks(numbering) and self._add_copies(added, is_awaited):
+        if self._shift_ranks(numbering) and self._add_copies(added, recoder, is_awaited):
             for segment in compacted:
                 segment.release_free_pages()
         else:
@@ -142,51 +144,66 @@ class RankedCopies:
         old, self._numbering = self._numbering, numbering
         if not self.blocks or old.feature_count == numbering.feature_count:
             return True
-        sources, groups = _list_sources(self.blocks.values())
+        sources, groups = _list_sources(self.blocks.values()), _list_groups(self.blocks.values())
         targets, no_ranks = sources["address"].copy(), np.zeros(0, np.uint32)
         shifts = create_shifts(old, numbering, self._threads)
         return all(self._threads.map_items(shift_group, groups))
 
     def _add_copies(
-        self, originals: Mapping[int, PackedBlock], is_awaited: Callable[[], bool]
+        self,
+        originals: Mapping[int, PackedBlock],
+        recoder: Recoder | None,
+        is_awaited: Callable[[], bool],
     ) -> bool:
-        is_abandoned = False
+        is_abandoned, lock = False, threading.Lock()
 
         def copy_group(rows: slice) -> None:
             nonlocal is_abandoned
-            if rows.start < _MIN_KEPT_FRACTION * len(keys) and is_awaited():
+            if is_abandoned or (rows.start < _MIN_KEPT_FRACTION * len(keys) and is_awaited()):
                 is_abandoned = True
-            if not is_abandoned:
-                arguments = sources[rows], targets[rows], self._numbering, dense_ranks, NO_SHIFTS
-                if not _rank_blocks(*arguments):
-                    is_abandoned = True
-                unmap_blocks(originals[key] for key in keys[rows])
+                return
+            blocks = [BlockCopy(originals[key]) for key in keys[rows]]
+            if recoder is not None:
+                recoder.recode_blocks(blocks)
+            sources, contents = _list_sources(blocks), [block.content for block in blocks]
+            with lock:
+                for key, block in zip(keys[rows], blocks, strict=True):
+                    self._allocate_block(key, block, segments)
+            targets = np.array([block.address for block in blocks], np.int64)
+            if not _rank_blocks(sources, targets, self._numbering, dense_ranks, NO_SHIFTS):
+                is_abandoned = True
+            contents.clear()  # It has kept the recoded sources in memory.
+            unmap_blocks(originals[key] for key in keys[rows])
 
         dense_ranks = find_feature_ranks(self._numbering, self._dense_features)
         dense_ranks = dense_ranks[dense_ranks < self._numbering.feature_count]
         # The blocks of a file are then consecutive, so its pages are mapped only once.
-        keys, index = sorted(originals, key=lambda key: originals[key].address), 0
-        for key in keys:
-            self.blocks[key] = block = copy.copy(originals[key])
-            block.has_ranks = True
-            while index < len(self._segments) and not self._segments[index].has_room(block):
-                index += 1
-            if index == len(self._segments):
-                byte_count = block.header.byte_count + BUFFER_PADDING
-                self._segments.append(_Segment(max(_SEGMENT_BYTE_COUNT, byte_count)))
-            self._segments[index].append_block(key, block)
-        sources, groups = _list_sources(map(originals.__getitem__, keys))
-        targets = np.array([self.blocks[key].address for key in keys], np.int64)
-        self._threads.map_items(copy_group, groups)
+        keys = sorted(originals, key=lambda key: originals[key].address)
+        segments = self._segments[::-1]
+        self._threads.map_items(copy_group, _list_groups(map(originals.__getitem__, keys)))
         return not is_abandoned
 
+    def _allocate_block(self, key: int, block: PackedBlock, segments: list[_Segment]) -> None:
+        """segments is a stack of those that may have room."""
+        while segments and not segments[-1].has_room(block):
+            segments.pop()
+        if not segments:
+            byte_count = block.header.byte_count + BUFFER_PADDING
+            segments.append(_Segment(max(_SEGMENT_BYTE_COUNT, byte_count)))
+            self._segments.append(segments[-1])
+        segments[-1].append_block(key, block)
+        self.blocks[key], block.has_ranks = block, True
 
-def _list_sources(blocks: Iterable[PackedBlock]) -> tuple[Records, list[slice]]:
-    """Also return the rows of each kernel call."""
-    sources = np.array(list(map(_get_source_fields, blocks)), _SOURCE_TYPE)
-    starts = np.cumsum(sources["byte_count"]) - sources["byte_count"]
-    firsts = np.flatnonzero(np.diff(starts // _GROUP_BYTE_COUNT, prepend=-1)).tolist()
-    return sources, list(starmap(slice, pairwise([*firsts, len(sources)])))
+
+def _list_sources(blocks: Iterable[PackedBlock]) -> Records:
+    return np.array(list(map(_get_source_fields, blocks)), _SOURCE_TYPE)
+
+
+def _list_groups(blocks: Iterable[PackedBlock]) -> list[slice]:
+    """Return the indices of each kernel call."""
+    starts = np.cumsum([0, *(block.header.byte_count for block in blocks)])
+    firsts = np.flatnonzero(np.diff(starts[:-1] // _GROUP_BYTE_COUNT, prepend=-1)).tolist()
+    return list(starmap(slice, pairwise([*firsts, len(starts) - 1])))
 
 
 def unmap_blocks(blocks: Iterable[PackedBlock]) -> None:
