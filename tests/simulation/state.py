@@ -96,5 +96,6 @@ class State:
             references[digest] = "block list"
             blocks = get_record(digest, BlockList).blocks
             references.update((block.location.blob, "segment") for block in blocks)
+            references.update((block.conditions_blob or None, "conditions") for block in blocks)
         references.pop(None, None)
         return references

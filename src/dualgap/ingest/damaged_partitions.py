@@ -29,10 +29,7 @@ async def find_damaged_partitions(
         for digest, content in zip(digests, contents, strict=True)
         if content is not None
     }
-    references = {
-        digest: {record.dictionary, *(block.location.blob for block in record.blocks)} - {""}
-        for digest, record in block_lists.items()
-    }
+    references = {digest: record.list_blobs() for digest, record in block_lists.items()}
     lost_blobs = set(await find_blobs(blobs, sorted(set().union(*references.values()))))
     for digest, record in block_lists.items():
         if not lost_blobs.isdisjoint(references[digest]):

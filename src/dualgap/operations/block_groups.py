@@ -7,6 +7,8 @@ from functools import partial
 from itertools import chain
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from dualgap.rows.packed.encoder import encode_blocks
 from dualgap.rows.packed.layout import read_header, require_valid
 from dualgap.rows.row_filter import RowFilter, filter_blocks
@@ -66,7 +68,8 @@ async def map_packed_blocks(
         async with verify_afterwards([item.reference.location for item in batches[index]], part):
             if dictionary is not None:
                 part = await run_blocking(convert_blocks, part, dictionary)
-            part = await filter_stored_blocks(batches[index], part)
+            filter_part = partial(filter_stored_blocks, source, batches[index], part)
+            part = await retry_unavailable(filter_part, RETRY_TIMEOUT)
             packed = list(map(pack_block, batches[index], part))
             return await run_blocking(function, batches[index], packed)
 
@@ -80,7 +83,7 @@ async def map_packed_blocks(
 
 
 async def filter_stored_blocks(
-    blocks: Sequence[Block], stored: list[StoredBlock]
+    source: BlockSource, blocks: Sequence[Block], stored: list[StoredBlock]
 ) -> list[StoredBlock]:
     """Encode the selected rows of each block, unless its filter only selects a label."""
 
@@ -102,8 +105,11 @@ async def filter_stored_blocks(
         if row_filter and (
             row_filter.sampling or reference.row_count < read_header(content).row_count
         ):
-            runs[row_filter, reference.location.blob].append(index)
-    for (row_filter, _), indices in runs.items():
+            runs[row_filter, reference.conditions_blob, reference.location.blob].append(index)
+    for (row_filter, conditions_blob, _), indices in runs.items():
+        if conditions_blob:
+            conditions = await source.read_conditions(conditions_blob, READ_TIMEOUT)
+            row_filter = replace(row_filter, conditions=conditions)
         await run_blocking(filter_run, row_filter, indices)
     return filtered
 

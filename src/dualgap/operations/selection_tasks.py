@@ -31,6 +31,7 @@ from dualgap.rows.packed.encoder import encode_blocks
 from dualgap.rows.packed.layout import MAX_BLOCK_ROW_COUNT
 from dualgap.rows.row_filter import (
     ALL_ROWS,
+    ConditionList,
     RowFilter,
     correct_weights,
     decode_matches,
@@ -191,8 +192,13 @@ class _PartitionSelector:
 
         async def select_segment(index: int) -> _SelectedBatch:
             matches = [result.matches[index] for result in results]
-            arguments = extracts, source.row_filters[index], dictionary
+            row_filter = source.row_filters[index]
+            conditions = ConditionList(row_filter.conditions)
+            conditions_blob = EncodedRecord.create(conditions).digest
+            arguments = extracts, row_filter, conditions_blob, dictionary
             selected = await run_blocking(_join_matches, blocks, matches, *arguments)
+            if any(reference.conditions_blob for reference in selected.references):
+                await self._put_once(conditions_blob, partial(self._blobs.put_record, conditions))
             if selected.segment:
                 digest = selected.references[-1].location.blob
                 await self._put_once(digest, partial(self._blobs.put_blob, selected.segment))
@@ -310,6 +316,7 @@ def _join_matches(
     matches: Sequence[FilterMatches],
     extracts: Mapping[int, bytes],
     row_filter: RowFilter,
+    conditions_blob: Digest,
     dictionary: Dictionary,
 ) -> _SelectedBatch:
     """The blocks depend on neither the holders nor other filters, so a segment is reproducible."""
@@ -318,7 +325,7 @@ def _join_matches(
     references, copied = [], []
     for block, count in sorted(zip(blocks, counts, strict=True), key=lambda pair: pair[0].block_id):
         if _is_referenced(block, count[0]):
-            references.append(_create_reference(block, *count, row_filter))
+            references.append(_create_reference(block, *count, row_filter, conditions_blob))
         elif count[0]:
             copied.append(block)
     if not copied:
@@ -342,13 +349,15 @@ def _join_matches(
 
 
 def _create_reference(
-    block: Block, row_count: int, nonzero_count: int, row_filter: RowFilter
+    block: Block, row_count: int, nonzero_count: int, row_filter: RowFilter, conditions_blob: Digest
 ) -> BlockReference:
     location, source_row_count = block.reference.location, block.reference.row_count
+    has_conditions, row_filter = bool(row_filter.conditions), replace(row_filter, conditions=())
+    reference = BlockReference(location, row_count, nonzero_count, row_filter, block.key)
     if row_count == source_row_count:
-        row_filter, source_row_count = replace(row_filter, conditions=()), 0
-    needed = None if row_filter == ALL_ROWS else row_filter
-    return BlockReference(location, row_count, nonzero_count, needed, block.key, source_row_count)
+        return replace(reference, row_filter=None) if row_filter == ALL_ROWS else reference
+    blob = conditions_blob if has_conditions else ""
+    return replace(reference, source_row_count=source_row_count, conditions_blob=blob)
 
 
 def _summarize_selection(rows: Rows, label_index: int) -> RowTotals:

@@ -31,6 +31,8 @@ class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False, omi
 
     source_key is set if the block belongs to another block list, and is the key that it has there.
     source_row_count is its row count there, if row_filter omits rows.
+    conditions_blob is a ConditionList with the conditions of row_filter, which can be long. Release
+    0.4.0 stored them in each row_filter instead.
     """
 
     location: BlobRange
@@ -39,6 +41,7 @@ class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False, omi
     row_filter: RowFilter | None = None
     source_key: int = 0
     source_row_count: int = 0
+    conditions_blob: Digest = ""
 
 
 class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -54,6 +57,16 @@ class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
     row_digests: tuple[int, ...] = ()
     dictionary: Digest = ""
     interval_summaries: tuple[RowSummary, ...] = ()
+
+    @property
+    def record_version(self) -> int:
+        """An imported file keeps the block list, and so the digest, that release 0.4.0 gave it."""
+        return 4 if any(block.conditions_blob for block in self.blocks) else 1
+
+    def list_blobs(self) -> list[Digest]:
+        digests = [block.location.blob for block in self.blocks]
+        digests += [block.conditions_blob for block in self.blocks if block.conditions_blob]
+        return list(filter(None, dict.fromkeys([*digests, self.dictionary])))
 
 
 class FilePath(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

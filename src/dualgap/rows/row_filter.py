@@ -27,6 +27,12 @@ class Condition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     column: str = ""
 
 
+class ConditionList(msgspec.Struct, frozen=True):
+    """Blob: the conditions that the block references of a selection share."""
+
+    conditions: tuple[Condition, ...]
+
+
 class RowFilter(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Keeps the rows that have a label and meet all conditions. Extra labels are indexed from 1.
 

@@ -44,6 +44,7 @@ class BlockCache:
         self._is_writable = is_writable
         self._disk = disk
         self._blobs, self._reader = blobs, BlockReader(blobs)
+        self.read_conditions = self._reader.read_conditions
         self._files: dict[str, CacheFile] = {}  # In the order of their last use.
         self._range_files: dict[Digest, CacheFile] = {}
         self._keys: list[int] | None = None

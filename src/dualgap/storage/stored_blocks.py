@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import NamedTuple
 
 from dualgap.errors import DualgapError, UnavailableError
@@ -18,14 +19,16 @@ from dualgap.rows.packed.dictionary import (
 from dualgap.rows.packed.encoder import encode_block
 from dualgap.rows.packed.layout import read_header, read_version
 from dualgap.rows.packed.reader import decode_block
+from dualgap.rows.row_filter import Condition, ConditionList
 from dualgap.rows.sparse_rows import Rows, concatenate_rows
 from dualgap.runtime.concurrency import run_blocking
+from dualgap.runtime.tasks import TaskCache
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.file_maps import find_map
 from dualgap.storage.range_stream import create_whole_range
 
-MAX_CACHED_DICTIONARY_COUNT = 64
+MAX_CACHED_DICTIONARY_COUNT, MAX_CACHED_CONDITION_LIST_COUNT = 64, 64
 
 
 class StoredBlock(NamedTuple):
@@ -36,12 +39,17 @@ class StoredBlock(NamedTuple):
 
 
 class BlockReader:
-    """Caches the dictionaries that were used last."""
+    """Caches the dictionaries and the conditions that were used last."""
 
     def __init__(self, blobs: BlobClient) -> None:
         self._blobs = blobs
         self._dictionaries: dict[Digest, Dictionary] = {}
         self._read_lock = asyncio.Lock()
+        self._condition_lists = TaskCache[Digest, ConditionList](MAX_CACHED_CONDITION_LIST_COUNT)
+
+    async def read_conditions(self, digest: Digest, timeout: float) -> tuple[Condition, ...]:
+        read_record = partial(self._blobs.get_record, digest, ConditionList, timeout)
+        return (await self._condition_lists.get_result(digest, read_record)).conditions
 
     async def read_blocks(
         self, locations: Sequence[BlobRange], timeout: float

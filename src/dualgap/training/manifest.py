@@ -182,7 +182,7 @@ def compute_block_key(identity: str, index: int, reference: BlockReference) -> i
     key = reference.source_key or xxhash.xxh3_64_intdigest(text.encode())
     if reference.row_filter is None:
         return key
-    fields = key, reference.row_filter.list_key_fields()
+    fields = key, reference.row_filter.list_key_fields(), *filter(None, [reference.conditions_blob])
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(fields))
 
 

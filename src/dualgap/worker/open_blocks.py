@@ -153,7 +153,7 @@ class OpenBlocks:
         """Also return the size of each that is on the heap."""
         if not all(item.dictionary for item in stored):
             stored = await run_blocking(self._convert_blocks, stored, is_first)
-        stored = await filter_stored_blocks(blocks, stored)
+        stored = await filter_stored_blocks(self._cache, blocks, stored)
         contents = {block.key: item.content for block, item in zip(blocks, stored, strict=True)}
         sizes = {key: len(content) for key, content in contents.items() if not find_map(content)}
         heap_size = self.heap_byte_count + sum(sizes.values())

@@ -8,8 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from dualgap.coordinator.state.references import list_references
 from dualgap.protocol import api
 from dualgap.protocol.records import BlockList, JobOptions
+from dualgap.rows.row_filter import ConditionList
 from dualgap.rows.sparse_rows import Attribute
 from dualgap.schema.specification import ExtraColumns, FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
@@ -87,9 +89,7 @@ def test_selection_is_submitted_with_a_cut_off_worker(simulation, has_imports):
     run_steps(simulation, submit_job)
 
 
-@pytest.mark.parametrize(
-    "block_count", [1, pytest.param(10, marks=mark_known_issue("where-values-copied-per-block"))]
-)
+@pytest.mark.parametrize("block_count", [1, 10])
 def test_block_list_has_the_values_of_a_condition_at_most_once(simulation, block_count):
     """The leader sends these references to the workers."""
     history, unused_value = simulation.history, "unused-market"
@@ -101,8 +101,10 @@ def test_block_list_has_the_values_of_a_condition_at_most_once(simulation, block
         get_record = history.replicas.get_record
         manifest = get_record(history.states[-1].find_version("model", "latest").manifest, Manifest)
         (partition,) = get_record(manifest.plan, Plan).partitions
-        content = encode_record(get_record(partition.block_list, BlockList))
-        if (copy_count := content.count(unused_value.encode())) > 1:
-            raise KnownIssueError(f"{copy_count=} for {block_count=}")
+        block_list = get_record(partition.block_list, BlockList)
+        assert encode_record(block_list).count(unused_value.encode()) <= 1
+        (digest,) = {block.conditions_blob for block in block_list.blocks}
+        assert digest in list_references(block_list)
+        assert unused_value.encode() in get_record(digest, ConditionList).conditions[0].values
 
     run_steps(simulation, count_copies)

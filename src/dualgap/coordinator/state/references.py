@@ -90,8 +90,7 @@ def list_references(record: Record) -> References:
         case Dataset():
             references = {partition.block_list: BlockList for partition in record.partitions}
         case BlockList():
-            references = dict.fromkeys(block.location.blob for block in record.blocks)
-            references[record.dictionary] = None
+            references = dict.fromkeys(record.list_blobs())
         case JobArchive():
             references = dict.fromkeys(job.history for job in record.jobs)
         case ManifestReferences():
