@@ -17,6 +17,7 @@ from dualgap.scheduling.stripes import (
     compute_positions,
     cut_stripes,
     interleave_indices,
+    sort_by_group,
     sum_preceding,
 )
 from dualgap.training.block_table import BlockTable
@@ -51,10 +52,9 @@ class BlockAssignment:
         self._order = interleave_indices(len(table))
         self._is_active = np.ones(len(table), bool)
         self._worker_indices = {"": NO_WORKER}
-        # Each holds a worker index for each block.
-        self._owners, self._targets, self._loaders, self._last_owners = np.zeros(
-            (4, len(table)), int
-        )
+        # Each holds a worker index for each block. Every load scans the narrow ones.
+        self._owners, self._targets, self._loaders = np.zeros((3, len(table)), np.uint16)
+        self._last_owners = np.zeros(len(table), int)
         self._copies = np.zeros((MAX_COPY_COUNT, len(table)), np.uint16)
         self._is_orphaned = np.zeros(len(table), bool)  # Whether its last move was for a loss.
         self._is_retained = np.zeros(len(table), bool)  # Whether its last owner still has it.
@@ -65,7 +65,7 @@ class BlockAssignment:
     def owned_blocks(self) -> dict[str, tuple[int, ...]]:
         """The ascending block ids of each worker that owns a block."""
         ends = np.cumsum(np.bincount(self._owners, minlength=len(self._worker_indices)))
-        parts = np.split(np.argsort(self._owners, kind="stable"), ends[:-1])
+        parts = np.split(sort_by_group(self._owners.astype(int)), ends[:-1])
         pairs = zip(self._worker_indices, parts, strict=True)
         return {key: tuple(part.tolist()) for key, part in pairs if key and len(part)}
 
@@ -116,9 +116,10 @@ class BlockAssignment:
         """
         index = self._get_index(worker_id)
         ids = np.flatnonzero(self._targets == index)
-        share_bytes = self._table.byte_counts[ids].sum()
-        is_idle = (self._owners[ids] != index).all()
-        ids = ids[self._owners[ids] != index]
+        if not (is_missing := self._owners[ids] != index).any():
+            return []
+        share_bytes, is_idle = self._table.byte_counts[ids].sum(), is_missing.all()
+        ids = ids[is_missing]
         if (is_unowned := self._owners[ids] == NO_WORKER).any():
             ids = ids[is_unowned]
         if (is_retained := self._find_retaining_workers(ids) == index).any():
@@ -221,7 +222,7 @@ class BlockAssignment:
         distances = 1 + (positions * count).astype(int) * (len(names) - 1) // count
         holders = (ranks[self._owners[ids]] + distances) % len(names)
         ends = np.cumsum(np.bincount(holders, minlength=len(names)))
-        parts = np.split(ids[np.argsort(holders, kind="stable")], ends[:-1])
+        parts = np.split(ids[sort_by_group(holders)], ends[:-1])
         return {key: part for key, part in zip(names, parts, strict=True) if len(part)}
 
     def _balance_targets(self, is_selected: Flags, weights: Floats, tolerance: float) -> None:
@@ -241,11 +242,17 @@ class BlockAssignment:
         quotas += changes - deficits
         moved_cost = changes.clip(0).sum()
         is_small = 2 * moved_cost < (fractions * self._costs.sum())[changes > 0].sum()
-        ids = self._order[is_selected[self._order]]
-        if self._targets[ids].any():
+        # Only the blocks of the workers that release some need to be sorted.
+        is_keeping = changes >= 0
+        is_keeping[NO_WORKER] = False
+        quotas -= is_keeping * np.bincount(self._targets, costs, len(weights))
+        ids = self._order[(is_selected & ~is_keeping[self._targets])[self._order]]
+        if self._targets[is_selected].any():
             is_ranged = not is_small and 2 * moved_cost < self._costs.sum()
-            ids = self._sort_for_release(ids, changes, deficits > margins, is_ranged)
-        targets = self._targets[ids] * self._take_quotas(ids, self._targets[ids], quotas)
+            sizes = np.bincount(self._table.partition_indices[is_selected])
+            ids = self._sort_for_release(ids, sizes, changes, deficits > margins, is_ranged)
+        targets = self._targets[ids].astype(int)
+        targets *= self._take_quotas(ids, targets, quotas)
         quotas = quotas.clip(1e-9) * (changes > 0)
         last_owners = self._last_owners[ids]
         released = np.bincount(last_owners, self._costs[ids] * (targets == NO_WORKER), len(weights))
@@ -254,22 +261,22 @@ class BlockAssignment:
         self._targets[ids] = self._fill_quotas(ids, targets, quotas, is_consecutive)
 
     def _sort_for_release(
-        self, ids: Integers, changes: Floats, is_receiver: Flags, is_ranged: bool
+        self, ids: Integers, sizes: Integers, changes: Floats, is_receiver: Flags, is_ranged: bool
     ) -> Integers:
-        """Return ids in the order in which their targets keep them.
+        """Return ids in the order in which their targets keep them. sizes is by partition.
 
         Those that are cheap to move come last, and before them those of the partitions of which
         the worker has the largest fraction. With is_ranged, it releases what it has inherited from
         a lost worker, a clear excess, and then a range that differs from the other workers'.
         """
-        targets, partitions = self._targets[ids], self._table.partition_indices[ids]
-        keys = compute_positions(partitions, targets)
+        targets, partitions = self._targets[ids].astype(int), self._table.partition_indices[ids]
+        keys = compute_positions(partitions, targets, sizes)
         if is_ranged:
             order, ranges = np.argsort(ids), np.empty(len(ids))
             ranges[order] = self._compute_ranges(ids[order])
             offsets = np.cumsum(changes < 0) / np.count_nonzero(changes < 0)
-            limits = (1 + BALANCE_TOLERANCE) * np.bincount(targets)[targets] / len(ids)
-            is_excess = keys > limits + 1 / np.bincount(partitions)[partitions]
+            limits = (1 + BALANCE_TOLERANCE) * np.bincount(targets)[targets] / sizes.sum()
+            is_excess = keys > limits + 1 / sizes[partitions]
             keys = np.where(is_excess, 1 + keys, (ranges + offsets[targets]) % 1)
             keys = np.where(self._is_orphaned[ids], 1.99, keys)
         is_cached = is_receiver[self._copies.take(ids, 1)].any(axis=0)
@@ -338,7 +345,7 @@ class BlockAssignment:
         self._owners[block_ids] = index
         self.__dict__.pop("owned_blocks", None)
 
-    def _list_workers(self, indices: Integers) -> list[str]:
+    def _list_workers(self, indices: NDArray[np.uint16] | Integers) -> list[str]:
         counts = np.bincount(indices, minlength=len(self._worker_indices))
         return [key for key, index in self._worker_indices.items() if key and counts[index]]
 
