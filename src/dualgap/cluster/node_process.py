@@ -30,7 +30,7 @@ THREAD_START_TIMEOUT_SECONDS = 30
 MAX_REUSED_ARRAY_BYTES = 2**30
 MAX_FREE_HEAP_BYTES = 2**30
 # While a thread plans a job, each callback of a version read waits this long for the GIL.
-COORDINATOR_SWITCH_SECONDS = 0.0005
+COORDINATOR_SWITCH_SECONDS = 0.0001
 RoleFunction = Callable[[NodeSettings, str, Callable[[], None]], Awaitable[None]]
 
 

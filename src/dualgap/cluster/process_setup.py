@@ -1,5 +1,6 @@
 """Process-wide settings of commands, nodes and parsers."""
 
+import asyncio
 import contextlib
 import ctypes
 import gc
@@ -14,6 +15,7 @@ from typing import TextIO
 
 # Parameter numbers from malloc.h.
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+YOUNG_OBJECT_COUNT, FULL_COLLECTION_SECONDS = 5000, 60.0
 
 
 def configure_allocator(
@@ -77,6 +79,22 @@ def exclude_unused_modules() -> None:
     Each adds 0.2 s or more to a process (journal/runtime-patches.md).
     """
     sys.meta_path.insert(0, _ExcludingFinder())
+
+
+async def run_rare_collections() -> None:
+    """Replace the automatic full collections of reference cycles, which stall the event loop.
+
+    With large jobs, each takes 30 to 160 ms, and the default thresholds start one in most bursts
+    of requests. A larger young generation also keeps the tasks of short calls out of the old one.
+    """
+    thresholds = gc.get_threshold()
+    gc.set_threshold(YOUNG_OBJECT_COUNT, 2, 2**31 - 1)
+    try:
+        while True:
+            await asyncio.sleep(FULL_COLLECTION_SECONDS)
+            gc.collect()
+    finally:
+        gc.set_threshold(*thresholds)
 
 
 @contextlib.contextmanager

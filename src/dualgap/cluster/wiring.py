@@ -12,6 +12,7 @@ from aiohttp import web
 from dualgap.cluster.fork_server import fork_server
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.peer_connections import connect_to_peers
+from dualgap.cluster.process_setup import run_rare_collections
 from dualgap.cluster.processes import read_runnable_time
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.metadata_factory import open_metadata_store
@@ -90,6 +91,8 @@ async def serve_role(
             with TaskSet() as tasks:
                 if tls:
                     tasks.start_task(connect_to_peers(network, node))
+                if isinstance(node, Coordinator):
+                    tasks.start_task(run_rare_collections())
                 run_task = tasks.start_task(node.run())
                 try:
                     await asyncio.shield(run_task)

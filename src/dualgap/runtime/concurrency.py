@@ -11,9 +11,10 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 # A computation that can be suspended. It yields the number of items processed since its last yield.
 Steps = Generator[int, None, Result]
-# At a few microseconds of Python code per item, a slice takes about 1 ms. A version read waits for
-# one slice in each of its ten iterations of the event loop.
+# At a few microseconds of Python code per item, a slice takes about 1 ms.
 SLICE_WORK = 512
+# A version read needs about 25 iterations of the event loop. An idle one takes 5 microseconds.
+ITERATIONS_PER_SLICE = 8
 # More threads than a server's bulk reads and writes may occupy. Each starts when first needed.
 _DISK_EXECUTOR = ThreadPoolExecutor(10, "dualgap-disk")
 
@@ -59,6 +60,13 @@ async def _run_in_executor(
         raise
 
 
+async def yield_to_requests() -> None:
+    """Follows a slice of a long computation. With one iteration, a request that needs many would
+    wait for as many slices."""
+    for _ in range(ITERATIONS_PER_SLICE):
+        await asyncio.sleep(0)
+
+
 async def run_in_slices(steps: Steps[Result]) -> Result:
     """Return the result of steps, and let other tasks run after every SLICE_WORK items.
 
@@ -70,7 +78,7 @@ async def run_in_slices(steps: Steps[Result]) -> Result:
             item_count += next(steps)
             if item_count >= SLICE_WORK:
                 item_count = 0
-                await asyncio.sleep(0)
+                await yield_to_requests()
     except StopIteration as stop:
         result: Result = stop.value
         return result

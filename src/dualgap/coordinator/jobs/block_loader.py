@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dualgap.coordinator.state.term import TICK_SECONDS, Term
 from dualgap.errors import DualgapError, MemoryFullError
 from dualgap.membership.heartbeats import NodeIdentity
-from dualgap.runtime.concurrency import start_shared_task
+from dualgap.runtime.concurrency import start_shared_task, yield_to_requests
 from dualgap.scheduling.assignment import MAX_BATCH_BYTES, BlockAssignment
 from dualgap.scheduling.timing import Timing, count_quorum
 from dualgap.training.block_table import BlockTable
@@ -85,7 +85,7 @@ class BlockLoader:
         scheduler, worker_id, max_count = self._scheduler, worker.node_id, None
         while max_count != 0:
             async with self._lock:
-                await asyncio.sleep(0)  # Lets heartbeats pass between many workers' requests.
+                await yield_to_requests()  # Reads and heartbeats pass between the workers.
             if not (block_ids := scheduler.start_load(worker_id, max_count)):
                 break
             try:
