@@ -11,7 +11,7 @@ from scipy import sparse
 
 from dualgap import create_job_options
 from dualgap.checkpoints.committed_state import read_manifest
-from dualgap.coordinator.state.term import BlockTableCache
+from dualgap.coordinator.state.table_cache import BlockTableCache
 from dualgap.ingest import importer
 from dualgap.migrations import offset_sampling
 from dualgap.migrations.offset_sampling import complete_summaries

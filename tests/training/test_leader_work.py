@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock, patch
 import numpy as np
 import pytest
 
-from dualgap.coordinator.state.term import _TableCache
+from dualgap.coordinator.state.table_cache import _TableCache
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.rows.summary import merge_summaries
 from dualgap.runtime.concurrency import SLICE_WORK

@@ -6,7 +6,7 @@ from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.rows.decay import Decay
 from dualgap.rows.summary import merge_summaries
 from dualgap.storage.blob_client import BlobRange
-from dualgap.training.block_table import create_block_table, join_block_tables
+from dualgap.training.block_table import concatenate_tables, create_block_table, select_partitions
 from dualgap.training.manifest import (
     Block,
     GroupIndex,
@@ -82,8 +82,9 @@ def test_round_replaces_only_included_blocks(staged, expected_remainder):
 
 
 def test_joined_table_sends_blocks_with_their_scales_and_retirement():
-    table = join_block_tables(
-        [create_block_table(create_blocks(key)) for key in "ab"],
+    table = select_partitions(
+        concatenate_tables([create_block_table(create_blocks(key)) for key in "bca"]),
+        [range(4, 6), range(2)],
         [Weighting(2), Weighting(0.5, Decay(7))],
         1,
         True,
@@ -94,4 +95,4 @@ def test_joined_table_sends_blocks_with_their_scales_and_retirement():
         replace(first, weight_scale=2.0, has_sampling_offset=True),
         replace(last, weight_scale=0.5, is_retired=True, has_sampling_offset=True, decay=Decay(7)),
     ]
-    assert table.get_current_table().partition_indices.tolist() == [0, 0]
+    assert table.current_table.partition_indices.tolist() == [0, 0]

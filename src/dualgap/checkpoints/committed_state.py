@@ -1,6 +1,7 @@
 """Reads blocks and shards from blobs."""
 
 from collections.abc import Callable, Container, Iterator, Sequence
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -11,6 +12,7 @@ from dualgap.migrations.solver_state.five_parts import decode_five_parts
 from dualgap.model.shard_layout import ShardLayout
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
+from dualgap.runtime.tasks import TaskCache
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.encoding import decode_shard_state, has_this_format
@@ -47,20 +49,25 @@ async def read_manifest(blobs: BlobClient, digest: Digest) -> tuple[Manifest, Pl
     return await _add_plan(blobs, await blobs.get_record(digest, Manifest, RECORD_TIMEOUT))
 
 
-async def _add_plan(blobs: BlobClient, manifest: Manifest) -> tuple[Manifest, Plan]:
+async def _add_plan(
+    blobs: BlobClient, manifest: Manifest, plans: TaskCache[Digest, Plan] | None = None
+) -> tuple[Manifest, Plan]:
     """Retired partitions are deleted once the statistics are complete."""
-    plan = await blobs.get_record(manifest.plan, Plan, RECORD_TIMEOUT)
+    read_plan = partial(blobs.get_record, manifest.plan, Plan, RECORD_TIMEOUT)
+    plan = await (plans.get_result(manifest.plan, read_plan) if plans else read_plan())
     return manifest, plan.remove_retired_partitions() if manifest.solver.is_model else plan
 
 
-async def find_manifest(blobs: BlobClient, digest: Digest) -> tuple[Manifest, Plan] | None:
+async def find_manifest(
+    blobs: BlobClient, digest: Digest, plans: TaskCache[Digest, Plan] | None = None
+) -> tuple[Manifest, Plan] | None:
     """Return None for a version that was loaded from a file, or that release 0.1.0 trained."""
     if not digest:
         return None
     content = await blobs.get_blob(digest, RECORD_TIMEOUT)
     if decode_record(content, ManifestVersion).format_version < MANIFEST_VERSION:
         return None
-    return await _add_plan(blobs, decode_record(content, Manifest))
+    return await _add_plan(blobs, decode_record(content, Manifest), plans)
 
 
 async def read_plan_blocks(

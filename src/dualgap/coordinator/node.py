@@ -19,7 +19,8 @@ from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.state.change_log import log_change
 from dualgap.coordinator.state.reads import StateReader
 from dualgap.coordinator.state.root_writer import RootWriter
-from dualgap.coordinator.state.term import TICK_SECONDS, BlockTableCache, Term
+from dualgap.coordinator.state.table_cache import BlockTableCache
+from dualgap.coordinator.state.term import TICK_SECONDS, Term
 from dualgap.coordinator.step_down import StepDownError, StepDownMonitor
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.membership.heartbeats import (

@@ -31,7 +31,7 @@ def find_reordered_rows(
         """A few late rows do not change the interval with the most rows."""
         part = partitions[index]
         interval, _ = max(part.interval_row_counts, key=itemgetter(1), default=(0, 0))
-        return interval, part_number.sub(r"\1", part.name)
+        return interval, part_number.sub(itemgetter(1), part.name)
 
     import_order = [index for index, item in enumerate(keys) if item.row_sum]
     run_orders = (

@@ -5,6 +5,8 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import chain
+from operator import attrgetter
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -86,10 +88,6 @@ _WEIGHTED_FIELDS = (
     "label_square_sum",
     "base_margin_sum",
     "base_margin_product_sum",
-)
-_FEATURE_FIELDS = (
-    *("nonzero_count", "feature_count", "max_absolute_value", "max_unlisted_value"),
-    *("dense_columns", "large_columns", "feature_sketch"),
 )
 
 
@@ -188,14 +186,8 @@ def summarize_intervals(rows: Rows, summary: RowSummary) -> dict[int, RowSummary
         groups = np.split(np.argsort(rows.times, kind="stable"), counts.cumsum()[:-1])
         margins = np.zeros(rows.row_count) if rows.base_margins is None else rows.base_margins
         summaries = [summarize_targets(rows.labels[i], rows.weights[i], margins[i]) for i in groups]
-    empty = merge_summaries([])
-    summaries = [copy_feature_fields(empty, item) for item in summaries]
+    summaries = [add_feature_fields(item, ()) for item in summaries]
     return dict(zip(intervals.tolist(), summaries, strict=True))
-
-
-def copy_feature_fields(source: RowSummary, target: RowSummary) -> RowSummary:
-    """Return target with the fields of source that depend on the rows' features."""
-    return msgspec.structs.replace(target, **{key: getattr(source, key) for key in _FEATURE_FIELDS})
 
 
 def scale_summary(summary: RowSummary, factor: float) -> RowSummary:
@@ -215,19 +207,42 @@ def scale_summary(summary: RowSummary, factor: float) -> RowSummary:
 
 def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
     """Return the summary of the union. Sums are correctly rounded, so the order has no effect."""
+    parts = list(summaries)
+    return add_feature_fields(merge_targets(parts), parts)
+
+
+def merge_labels(summaries: Iterable[RowSummary]) -> RowSummary:
+    """Like merge_targets, without residuals and offset_bins, which dominate its duration."""
     parts = [summary for summary in summaries if summary.row_count]
-    unlisted_values = (min(part.max_unlisted_value, part.max_absolute_value) for part in parts)
-    large_columns, max_unlisted_value = _select_large_columns(
-        (column for part in parts for column in part.large_columns),
-        max([MIN_LARGE_VALUE, *unlisted_values]),
-    )
     weights_by_label = defaultdict(list)
     for part in parts:
         for label, weight in part.label_weights:
             weights_by_label[label].append(weight)
+    sums: dict[str, Any] = {
+        name: math.fsum(map(attrgetter(name), parts)) for name in _WEIGHTED_FIELDS
+    }
+    return RowSummary(
+        row_count=sum(part.row_count for part in parts),
+        nonzero_count=0,
+        feature_count=0,
+        max_weight=max((part.max_weight for part in parts), default=0.0),
+        max_absolute_value=0.0,
+        min_label=min((part.min_label for part in parts), default=0.0),
+        max_label=max((part.max_label for part in parts), default=0.0),
+        label_weights=tuple(
+            (label, math.fsum(weights_by_label[label]))
+            for label in sorted(weights_by_label)[:MAX_LABEL_COUNT]
+        ),
+        max_base_margin=max((part.max_base_margin for part in parts), default=0.0),
+        **sums,
+    )
+
+
+def merge_targets(summaries: Sequence[RowSummary]) -> RowSummary:
+    """Like merge_summaries, without the fields that depend on the rows' features."""
     residuals = None
     offset_bins: tuple[OffsetBin, ...] = ()
-    if weighted := [part for part in parts if part.weight_sum]:
+    if weighted := [part for part in summaries if part.row_count and part.weight_sum]:
         weights = [part.weight_sum for part in weighted]
         residuals = merge_residuals(list(map(get_residuals, weighted)), weights)
     if any(part.max_base_margin for part in weighted):
@@ -235,26 +250,27 @@ def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
         values = (chain.from_iterable(get_offset_bins(part)) for part in weighted)
         bins = np.concatenate([np.fromiter(item, float) for item in values]).reshape(-1, 3).T
         offset_bins = create_offset_bins(*bins[:, np.lexsort(bins[::-1])])
-    return RowSummary(
-        row_count=sum(part.row_count for part in parts),
+    labels = merge_labels(summaries)
+    return msgspec.structs.replace(labels, residuals=residuals, offset_bins=offset_bins)
+
+
+def add_feature_fields(target: RowSummary, summaries: Iterable[RowSummary]) -> RowSummary:
+    """Return target with the fields of the union that depend on the rows' features."""
+    parts = [summary for summary in summaries if summary.row_count]
+    unlisted_values = (min(part.max_unlisted_value, part.max_absolute_value) for part in parts)
+    large_columns, max_unlisted_value = _select_large_columns(
+        (column for part in parts for column in part.large_columns),
+        max([MIN_LARGE_VALUE, *unlisted_values]),
+    )
+    return msgspec.structs.replace(
+        target,
         nonzero_count=sum(part.nonzero_count for part in parts),
         feature_count=max((part.feature_count for part in parts), default=0),
-        max_weight=max((part.max_weight for part in parts), default=0.0),
         max_absolute_value=max((part.max_absolute_value for part in parts), default=0.0),
-        min_label=min((part.min_label for part in parts), default=0.0),
-        max_label=max((part.max_label for part in parts), default=0.0),
-        label_weights=tuple(
-            (label, math.fsum(weights_by_label[label]))
-            for label in sorted(weights_by_label)[:MAX_LABEL_COUNT]
-        ),
         dense_columns=_merge_dense_columns(parts),
         large_columns=large_columns,
         max_unlisted_value=max_unlisted_value,
-        max_base_margin=max((part.max_base_margin for part in parts), default=0.0),
-        residuals=residuals,
-        offset_bins=offset_bins,
         feature_sketch=merge_feature_sketches([part.feature_sketch for part in parts]),
-        **{name: math.fsum(getattr(part, name) for part in parts) for name in _WEIGHTED_FIELDS},
     )
 
 

@@ -51,7 +51,7 @@ class BlockTable:
         return tuple(map(Block, block_ids, *(item[ids].tolist() for item in columns), *others))
 
     def list_columns(self) -> list[NDArray[Any]]:
-        return [getattr(self, field.name) for field in dataclasses.fields(self)[1:]]
+        return [getattr(self, name) for name in _COLUMN_NAMES]
 
     def inherit_groups(
         self, groups: Iterable[DualGroup], previous: "BlockTable"
@@ -74,7 +74,8 @@ class BlockTable:
         inherited.append(DualGroup("", (), tuple(np.flatnonzero(is_new).tolist())))
         return tuple(group for group in inherited if group.block_ids)
 
-    def get_current_table(self) -> "BlockTable":
+    @cached_property
+    def current_table(self) -> "BlockTable":
         count = self.current_count
         return BlockTable(count, *(column[:count] for column in self.list_columns()))
 
@@ -89,7 +90,7 @@ class BlockTable:
         order, sorted_keys = self._key_index
         indices = np.empty(len(keys), np.int64)
         key_order = np.argsort(keys)  # Searches in ascending order cause fewer cache misses.
-        indices[key_order] = np.searchsorted(sorted_keys, keys[key_order]) % len(self)
+        indices[key_order] = np.searchsorted(sorted_keys, keys[key_order]) % len(order)
         return np.where(sorted_keys[indices] == keys, order[indices], ABSENT_BLOCK)
 
     def find_cached_blocks(self, keys: NDArray[np.uint64]) -> NDArray[np.int64]:
@@ -106,8 +107,14 @@ class BlockTable:
 
     @cached_property
     def _key_index(self) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
-        order = np.argsort(self.keys, kind="stable")
-        return order, self.keys[order]
+        """The first id of each distinct key, and those keys. A stable sort is 5 times slower."""
+        order = np.argsort(self.keys)
+        keys = self.keys[order]
+        starts = np.flatnonzero(np.r_[True, keys[1:] != keys[:-1]][: len(keys)])
+        return np.minimum.reduceat(order, starts), keys[starts]
+
+
+_COLUMN_NAMES = [field.name for field in dataclasses.fields(BlockTable)[1:]]
 
 
 def create_block_table(blocks: Sequence[Block]) -> BlockTable:
@@ -136,19 +143,27 @@ def _estimate_resident_bytes(reference: BlockReference) -> int:
     return length * reference.row_count // source_count if source_count else length
 
 
-def join_block_tables(
-    tables: Sequence[BlockTable],
+def concatenate_tables(tables: Sequence[BlockTable]) -> BlockTable:
+    columns = zip(*(table.list_columns() for table in tables), strict=True)
+    return BlockTable(sum(map(len, tables)), *map(np.concatenate, columns))
+
+
+def select_partitions(
+    source: BlockTable,
+    block_ranges: Sequence[range],
     weightings: Sequence[Weighting],
-    current_table_count: int,
+    current_range_count: int,
     has_sampling_offsets: bool,
 ) -> BlockTable:
-    """tables has one for each partition. Those from current_table_count on are retired."""
-    counts = list(map(len, tables))
-    columns = zip(*(table.list_columns() for table in tables), strict=True)
+    """Each range has a partition's ids in source. Those from current_range_count on are retired."""
+    counts = np.array(list(map(len, block_ranges)), np.int64)
+    offsets = np.array([item.start for item in block_ranges], np.int64) - counts.cumsum() + counts
+    ids = np.repeat(offsets, counts) + np.arange(counts.sum())
+    current_count = int(counts[:current_range_count].sum())
     return dataclasses.replace(
-        BlockTable(sum(counts[:current_table_count]), *map(np.concatenate, columns)),
+        BlockTable(current_count, *(column[ids] for column in source.list_columns())),
         weight_scales=np.repeat(np.array([item.scale for item in weightings], np.float64), counts),
         decays=np.repeat(np.fromiter((item.decay for item in weightings), object), counts),
-        has_sampling_offsets=np.full(sum(counts), has_sampling_offsets),
+        has_sampling_offsets=np.full(len(ids), has_sampling_offsets),
         partition_indices=np.repeat(np.arange(len(counts)), counts),
     )

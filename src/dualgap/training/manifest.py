@@ -36,9 +36,15 @@ class Weighting(NamedTuple):
 
     def list_factors(self, partition: Partition) -> list[float]:
         """Return one for each interval of partition, or a single one if it has no times."""
-        decay = self.decay or Decay()
-        intervals = partition.interval_row_counts
-        return [self.scale * decay.compute_factor(start) for start, _ in intervals] or [self.scale]
+        (scale, decay), intervals = self, partition.interval_row_counts
+        if not (decay and intervals):
+            return [scale] * (len(intervals) or 1)
+        return [scale * decay.compute_factor(start) for start, _ in intervals]
+
+    def compute_max_factor(self, partition: Partition) -> float:
+        """The intervals ascend, and a later one never has a smaller factor."""
+        (scale, decay), intervals = self, partition.interval_row_counts
+        return scale * decay.compute_factor(intervals[-1][0]) if decay and intervals else scale
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -75,7 +81,7 @@ class Plan(msgspec.Struct, frozen=True):
 
 def find_max_factor(partitions: Sequence[Partition], weightings: Sequence[Weighting]) -> float:
     """Return the factor that users see as 1."""
-    return max(map(max, map(Weighting.list_factors, weightings, partitions)))
+    return max(map(Weighting.compute_max_factor, weightings, partitions))
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):

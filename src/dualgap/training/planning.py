@@ -18,9 +18,10 @@ from dualgap.rows.offset_statistics import OffsetBin
 from dualgap.rows.sampling import ClassLabels, add_sampling_offset, correct_summary
 from dualgap.rows.summary import (
     RowSummary,
-    copy_feature_fields,
+    add_feature_fields,
     estimate_column_count,
-    merge_summaries,
+    merge_labels,
+    merge_targets,
     scale_summary,
 )
 from dualgap.schema.specification import (
@@ -117,6 +118,7 @@ def _create_weighted_plan(
     )
     if class_labels:
         _require_two_classes(rows, weightings, class_labels)
+    summary = add_feature_fields(summary, (partition.summary for partition in partitions))
     summary = replace(summary, offset_bins=offset_bins or summary.offset_bins)
     feature_count = options.features or max(1, *(part.feature_count for part in partitions))
     if feature_count < summary.feature_count:
@@ -212,7 +214,7 @@ def merge_offset_bins(
 
 def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> ClassLabels | None:
     """Return the class labels that the stored rows have, whatever a job does to their weights."""
-    summary = merge_summaries(partition.summary for partition in _remove_offset_bins(partitions))
+    summary = merge_labels(partition.summary for partition in partitions)
     try:
         return LOSS_DEFINITIONS[loss].find_class_labels(summary)
     except InvalidInputError as error:
@@ -240,7 +242,6 @@ def find_class_mismatch(plan: Plan) -> str | None:
 
 def _remove_offset_bins(partitions: Sequence[Partition]) -> list[Partition]:
     """The bins dominate the duration of a merge, and only the constant model needs them."""
-    partitions = list(map(_remove_sketches, partitions))
     return [replace(part, summary=replace(part.summary, offset_bins=())) for part in partitions]
 
 
@@ -344,8 +345,9 @@ def _summarize_partitions(
     loss: Loss,
     class_labels: ClassLabels | None = None,
 ) -> tuple[RowSummary, ClassLabels | None]:
-    """A classification needs class_labels unless the summaries have the stored weights.
+    """The result omits the features, which no weighting changes.
 
+    A classification needs class_labels unless the summaries have the stored weights.
     Expired rows have the weight 0, but count in the sizes and bounds, because workers hold them.
     """
     class_labels = class_labels or find_partition_classes(partitions, loss)
@@ -362,11 +364,7 @@ def _summarize_partitions(
                 for part in parts
             ]
         summaries += [scale_summary(*pair) for pair in zip(parts, factors, strict=True)]
-    summary = merge_summaries(summaries)
-    if any(weighting.decay for weighting in weightings):  # Interval summaries omit the features.
-        stored = (replace(part.summary, offset_bins=()) for part in partitions)
-        summary = copy_feature_fields(merge_summaries(stored), summary)
-    return summary, class_labels
+    return merge_targets(summaries), class_labels
 
 
 def _validate_warm_start(

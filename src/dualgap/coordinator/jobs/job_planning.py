@@ -79,7 +79,7 @@ async def write_initial_manifest(
             term, options, datasets, None, write_sequence, is_admitted
         )
     manifest = Manifest(
-        plan=await blobs.put_record(plan, write_sequence, RECORD_TIMEOUT),
+        plan=await term.put_record(plan, write_sequence),
         round=0,
         groups=groups,
         shards=shards,

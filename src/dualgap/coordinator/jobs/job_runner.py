@@ -8,7 +8,6 @@ from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
-from dualgap.checkpoints.committed_state import find_manifest
 from dualgap.coordinator.jobs.attempt_runner import AttemptRunner
 from dualgap.coordinator.jobs.cold_restart import can_restart_cold, restart_job_cold
 from dualgap.coordinator.jobs.job_admission import JobAdmission, estimate_demand
@@ -65,7 +64,7 @@ MAX_UNEVALUATED_MODEL_COUNT = 4
 
 async def create_job_runner(term: Term, job: Job, admission: JobAdmission) -> "JobRunner":
     """Return once the job is admitted."""
-    if (head := await find_manifest(term.blobs, job.head)) is None:
+    if (head := await term.find_manifest(job.head)) is None:
         return await create_job_runner(term, await restart_job(term, job), admission)
     manifest, plan = head
     if not manifest.has_verified_sums and (mismatch := find_class_mismatch(plan)):
@@ -82,7 +81,7 @@ async def create_job_runner(term: Term, job: Job, admission: JobAdmission) -> "J
     if versions and not (term.worker_history.placements or any(item.chain for item in groups)):
         newest = max(versions, key=lambda version: version.committed_at)
         with contextlib.suppress(DualgapError):  # This job needs no blob of that version.
-            if previous := await find_manifest(term.blobs, newest.state_manifest):
+            if previous := await term.find_manifest(newest.state_manifest):
                 previous_table = await term.read_block_table(previous[1])
                 groups = table.inherit_groups(previous[0].groups, previous_table)
     cached_groups = [group for group in groups if group.chain]

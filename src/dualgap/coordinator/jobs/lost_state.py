@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Sequence
 
-from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, find_manifest
+from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
 from dualgap.coordinator.state.reads import READ_TIMEOUT
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import MissingBlobError, UnavailableError
@@ -39,8 +39,8 @@ async def find_intact_weights(blobs: BlobClient, digest: Digest | None) -> Weigh
 async def find_intact_state(term: Term, digest: Digest) -> tuple[Manifest, Plan] | None:
     """Like find_manifest, but None if a record, the duals or a shard of the manifest is lost."""
     with contextlib.suppress(MissingBlobError):
-        if head := await find_manifest(term.blobs, digest):
+        if head := await term.find_manifest(digest):
             await term.read_block_table(head[1])
-            if not await is_any_blob_lost(term.blobs, list_state_blobs(head[0])):
+            if not await is_any_blob_lost(term.blobs, [head[0].plan, *list_state_blobs(head[0])]):
                 return head
     return None

@@ -96,6 +96,9 @@ class StateReader:
             )
         raise UnavailableError(message)
 
+    def cache_dataset(self, digest: Digest, dataset: Dataset) -> None:
+        self._records[Dataset].put_result(digest, dataset)
+
     async def _read_cached_record(self, digest: Digest, record_type: type[Record]) -> Record:
         async def fetch_record() -> Record | Dataset:
             if record_type is Dataset:

@@ -12,6 +12,7 @@ from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.records import decode_record
 from dualgap.storage.weights import WeightIndex
+from dualgap.training.manifest import Plan
 
 logger = logging.getLogger(__name__)
 
@@ -136,6 +137,19 @@ class ReferenceGraph:
         # None marks a record whose last read failed.
         self._cache: dict[RecordKey, References | None] = {}
 
+    def cache_references(self, digest: Digest, record: Dataset | Plan) -> None:
+        self._cache[digest, Dataset] = list_references(
+            Dataset(record.specification, record.partitions)
+        )
+        if isinstance(record, Plan):
+            plan = StartingPlan(
+                record.specification,
+                record.partitions,
+                retired_partitions=record.retired_partitions,
+                starting_weights=record.starting_weights,
+            )
+            self._cache[digest, StartingPlan] = list_references(plan)
+
     async def find_referenced_blobs(self, root: Root) -> tuple[list[Digest], bool]:
         """Return the blobs that readable records reference, and whether all records were read."""
         unused_keys = set(self._cache)
@@ -148,8 +162,10 @@ class ReferenceGraph:
             children = await self.read_references(keys, is_needed=lambda key: key not in visited)
             visited.update(children)
             level = list(filter(None, children.values()))
-        for key in unused_keys - visited.keys():
-            self._cache.pop(key, None)
+        digests = {digest for digest, _ in visited}  # A plan changes its type after a round.
+        for key in unused_keys:
+            if key[0] not in digests:
+                self._cache.pop(key, None)
         return list(referenced), None not in visited.values()
 
     async def find_new_blobs(

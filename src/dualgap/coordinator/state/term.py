@@ -1,15 +1,12 @@
 """The state that a leader's components share during one epoch."""
 
-import asyncio
-from collections.abc import Collection, Iterable, Sequence
-from itertools import chain
+import msgspec
 
-from msgspec.structs import replace
-
-from dualgap.checkpoints.committed_state import read_block_lists, read_plan_blocks
+from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, find_manifest
 from dualgap.coordinator.state.node_registry import NodeRegistry
 from dualgap.coordinator.state.reads import StateReader
 from dualgap.coordinator.state.root_writer import RootWriter
+from dualgap.coordinator.state.table_cache import BlockTableCache
 from dualgap.errors import (
     CallTimeoutError,
     DualgapError,
@@ -27,100 +24,20 @@ from dualgap.membership.heartbeats import (
 from dualgap.membership.liveness import Member, Membership
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
-from dualgap.protocol.records import Dataset, Job, JobState, Partition
-from dualgap.rows.summary import RowSummary
+from dualgap.protocol.records import Dataset, Job, JobState
 from dualgap.runtime.tasks import TaskCache
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.scheduling.job_slots import JobSlots
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
-from dualgap.training.block_table import BlockTable, create_block_table, join_block_tables
 from dualgap.training.job_feedback import JobFeedback
-from dualgap.training.manifest import Plan
+from dualgap.training.manifest import Manifest, Plan
 
 # The interval at which the leader checks heartbeats and deadlines.
 TICK_SECONDS = 0.05
 # A server whose registration was lost in a rollback has this long to reach a new leader.
 SERVER_DISCOVERY_SECONDS = 30.0
-
-
-class _TableCache:
-    def __init__(self, blobs: BlobClient, table_count: int) -> None:
-        self._blobs = blobs
-        self._tables = TaskCache[object, BlockTable](table_count)
-        # The tables of the last plan's partitions, most of which a moved window has too.
-        self._partitions: dict[Partition, BlockTable] = {}
-        self._interval_summaries: dict[Digest, Sequence[RowSummary]] = {}
-
-    async def read_interval_summaries(
-        self, datasets: Iterable[Dataset]
-    ) -> dict[Digest, Sequence[RowSummary]]:
-        """Return those of the partitions with several intervals, by block list."""
-        partitions, cached = (
-            chain(*(item.partitions for item in datasets)),
-            self._interval_summaries,
-        )
-        split = [part for part in partitions if len(part.interval_row_counts) > 1]
-        summaries = {item.block_list: cached.get(item.block_list, ()) for item in split}
-        missing = [part for part in split if not summaries[part.block_list]]
-        block_lists = await read_block_lists(self._blobs, missing)
-        for partition, block_list in zip(missing, block_lists, strict=True):
-            summaries[partition.block_list] = block_list.interval_summaries
-            await asyncio.sleep(0)
-        self._interval_summaries = summaries
-        return summaries
-
-    async def read_table(self, plan: Plan) -> BlockTable:
-        def get_key(plan: Plan) -> object:
-            weightings, has_offsets = plan.list_weightings(), plan.problem.has_sampling_offsets
-            return plan.partitions, plan.retired_partitions, tuple(weightings), has_offsets
-
-        table = await self._tables.get_result(get_key(plan), lambda: self._create_table(plan))
-        if plan.retired_partitions:  # The next warm start needs this one.
-            key = get_key(plan.remove_retired_partitions())
-            self._tables.put_result(key, table.get_current_table())
-        return table
-
-    async def _create_table(self, plan: Plan) -> BlockTable:
-        partitions, cached = plan.partitions + plan.retired_partitions, self._partitions
-        tables = {item: cached[item] for item in partitions if item in cached}
-        missing = tuple(item for item in dict.fromkeys(partitions) if item not in tables)
-        scales = (1.0,) * len(missing)
-        part = replace(plan.remove_retired_partitions(), partitions=missing, weight_scales=scales)
-        for partition, blocks in zip(
-            missing, await read_plan_blocks(self._blobs, part), strict=True
-        ):
-            tables[partition] = create_block_table(blocks)
-            await asyncio.sleep(0)
-        self._partitions = tables
-        return join_block_tables(
-            [tables[item] for item in partitions],
-            plan.list_weightings(),
-            len(plan.partitions),
-            plan.problem.has_sampling_offsets,
-        )
-
-
-class BlockTableCache:
-    """Small jobs have their own cache, so that they do not displace the tables of a large one."""
-
-    def __init__(self, blobs: BlobClient) -> None:
-        self._large, self._small = _TableCache(blobs, 3), _TableCache(blobs, 8)
-        self._max_row_count = 0
-
-    async def read_interval_summaries(
-        self, datasets: Collection[Dataset]
-    ) -> dict[Digest, Sequence[RowSummary]]:
-        partitions = chain(*(item.partitions for item in datasets))
-        return await self._select_cache(partitions).read_interval_summaries(datasets)
-
-    async def read_table(self, plan: Plan) -> BlockTable:
-        return await self._select_cache(plan.partitions).read_table(plan)
-
-    def _select_cache(self, partitions: Iterable[Partition]) -> _TableCache:
-        row_count = sum(partition.summary.row_count for partition in partitions)
-        self._max_row_count = max(self._max_row_count, row_count)
-        return self._large if 2 * row_count >= self._max_row_count else self._small
+CACHED_PLAN_COUNT = 8
 
 
 class Term:
@@ -148,6 +65,22 @@ class Term:
         self.job_feedback: dict[str, JobFeedback] = {}
         self.job_slots = JobSlots(self.membership)
         self._id_counter = 0
+        self._plans = TaskCache[Digest, Plan](CACHED_PLAN_COUNT)
+
+    async def put_record(self, record: msgspec.Struct, write_sequence: int) -> Digest:
+        """Store record. A dataset or a plan has megabytes, so this leader will not read it back."""
+        digest = await self.blobs.put_record(record, write_sequence, RECORD_TIMEOUT)
+        if isinstance(record, Dataset):
+            self.reader.cache_dataset(digest, record)
+        if isinstance(record, Plan):
+            self._plans.put_result(digest, record)
+        if isinstance(record, Dataset | Plan):
+            self.writer.references.cache_references(digest, record)
+        return digest
+
+    async def find_manifest(self, digest: Digest) -> tuple[Manifest, Plan] | None:
+        """Like committed_state.find_manifest, but a cached plan may be lost on the servers."""
+        return await find_manifest(self.blobs, digest, self._plans)
 
     def create_id(self) -> tuple[int, int]:
         """Return an id that is larger than every id of this and of earlier leaders."""
