@@ -19,7 +19,12 @@ from dualgap.solver.kernels.limb_tables import MISSING, LimbTable, TableSum
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.losses import kernels as losses
 from dualgap.solver.losses import squared
-from dualgap.solver.method.frequent_columns import find_frequent_ranks
+from dualgap.solver.method.frequent_columns import (
+    FREQUENT_COUNT,
+    find_frequent_ranks,
+    select_frequent_features,
+)
+from dualgap.solver.parameters import FrequentColumns
 
 
 @pytest.fixture
@@ -59,6 +64,14 @@ def test_frequent_columns_are_the_largest_with_ties_in_order(random, length):
         sorted(range(length), key=lambda rank: -scales[0, rank] / scales[1, rank])[:5]
     )
     assert find_frequent_ranks(scales.astype(np.float32), 5).tolist() == expected
+
+
+def test_frequent_features_with_equal_counts_do_not_depend_on_the_shards(random):
+    features, counts = np.arange(5000, dtype=np.uint32), random.integers(1, 4, 5000)
+    scales = np.array([counts, np.ones(5000)], np.float32)
+    shards = [features[index::7] for index in range(7)]
+    offers = [FrequentColumns(item.tobytes(), scales[:, item].tobytes()) for item in shards]
+    assert select_frequent_features(offers) == features[counts == 3][:FREQUENT_COUNT].tobytes()
 
 
 def test_truncated_integers_are_refused():

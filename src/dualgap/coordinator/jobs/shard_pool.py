@@ -298,7 +298,8 @@ class ShardPool:
             return
         # A server that has taken over a shard is slower for that reason alone. Suspending it would
         # pass two shards on, and so forth.
-        seconds = self._call_seconds / [self._servers.count(server) for server in self._servers]
+        shard_counts = Counter(server.node_id for server in self._servers)
+        seconds = self._call_seconds / [shard_counts[server.node_id] for server in self._servers]
         self._call_seconds[:] = 0
         limit = max(
             SLOW_SERVER_RATIO * statistics.median_low(seconds),

@@ -20,10 +20,10 @@ FREQUENT_COUNT = 1024
 _MAX_SINGLE = 1e37
 
 
-def find_frequent_ranks(scales: Singles, count: int) -> Integers:
+def find_frequent_ranks(scales: Singles, count: int, features: Indices | None = None) -> Integers:
     """Return the ascending ranks of the count columns with the largest S_j / M_j.
 
-    Equal values are taken in the order of their ranks.
+    Equal values are taken in the order of features, or else of their ranks.
     """
     if scales.shape[1] <= count:
         return np.arange(scales.shape[1])
@@ -31,6 +31,8 @@ def find_frequent_ranks(scales: Singles, count: int) -> Integers:
     sample = scales[:, :: max(1, math.isqrt(scales.shape[1] // count) // 2)]
     limit = np.partition(sample[0] / sample[1].astype(np.float64), -count)[-count]
     candidates = np.flatnonzero(np.divide(*scales, dtype=np.float64) >= limit)
+    if features is not None:
+        candidates = candidates[features[candidates].argsort()]
     frequencies = scales[0, candidates] / scales[1, candidates].astype(np.float64)
     return np.sort(candidates[np.argsort(-frequencies, kind="stable")[:count]])
 
@@ -44,10 +46,9 @@ def offer_columns(layout: ShardLayout, shard_index: int, columns: ShardColumns) 
 
 def select_frequent_features(offers: Sequence[FrequentColumns]) -> bytes:
     """Return the ascending uint32 features, which do not depend on the layout of the shards."""
-    features = [decode_features(item.features) for item in offers]
-    scales = merge_rows(features, [np.frombuffer(item.scales, np.float32) for item in offers], 2)
-    candidates: Indices = np.sort(np.concatenate(features))
-    return bytes(candidates[find_frequent_ranks(scales, FREQUENT_COUNT)])
+    features = decode_features(b"".join(item.features for item in offers))
+    scales = np.hstack([np.frombuffer(item.scales, np.float32).reshape(2, -1) for item in offers])
+    return bytes(np.sort(features[find_frequent_ranks(scales, FREQUENT_COUNT, features)]))
 
 
 def merge_rows(features: Sequence[Indices], parts: Sequence[Any], row_count: int) -> Any:
