@@ -91,6 +91,17 @@ def test_pulls_are_exact_when_sets_change_and_rounds_are_missed_or_repeated(shar
             assert_selection(exchange.pull_model(shard, create_set(positions)), shard, positions)
 
 
+def test_temporary_set_gets_exact_weights_in_fewer_bytes(shards):
+    positions = draw_positions(np.random.default_rng(0), 0.5)
+    for shard in shards:
+        features, expected = create_set(positions), np.zeros(COLUMN_COUNT)
+        expected[shard.state.columns.positions] = shard.state.weights
+        model = DirectExchange().pull_model(shard, features, is_temporary=True)
+        assert model.compute_weights().tobytes() == expected[positions].tobytes()
+        whole = pull_model(shard, features, None)[1]
+        assert model.coded_weights.count_bytes() < 0.7 * whole.count_bytes()
+
+
 def pull_model(shard, features, known):
     pull = ModelPull(features, known)
     return pull, shard.source.select_model(pull.query, AnnouncedSet(features.announce_positions()))

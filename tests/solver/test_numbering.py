@@ -18,10 +18,10 @@ from dualgap.solver.local.numbering import (
 THREADS = Threads(3)
 
 
-def extend_numbering(base, features, limit):
+def extend_numbering(base, features, limit, keeps_bitmap=False):
     builder = NumberingBuilder(base, limit, THREADS)
     THREADS.map_items(builder.add_features, np.array_split(features.astype(np.uint32), 7))
-    return builder.create_numbering()
+    return builder.create_numbering(keeps_bitmap)
 
 
 def check_ranks(numbering, expected, random):
@@ -58,10 +58,11 @@ def test_features_that_differ_only_in_their_high_bits_are_distinct():
     check_ranks(numbering, features, np.random.default_rng(0))
 
 
-def test_few_features_that_repeat_often_keep_no_bitmap():
+@pytest.mark.parametrize("keeps_bitmap", [False, True])
+def test_few_features_that_repeat_often_keep_no_bitmap_by_default(keeps_bitmap):
     features = np.arange(100) * 40_000
-    numbering = extend_numbering(EMPTY_NUMBERING, np.tile(features, 1000), 2**22)
-    assert numbering.words.nbytes <= 32 * len(features)
+    numbering = extend_numbering(EMPTY_NUMBERING, np.tile(features, 1000), 2**22, keeps_bitmap)
+    assert (numbering.words.nbytes > 32 * len(features)) == keeps_bitmap
     check_ranks(numbering, features, np.random.default_rng(0))
 
 

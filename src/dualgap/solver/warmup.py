@@ -92,6 +92,7 @@ def load_round_kernels() -> None:
     for _ in range(2):
         parameters = replace(plan_step(problem, state, newton), measures_gram=True)
         (features,), _ = solver.list_feature_sets(problem)
+        exchange.pull_model(hosted, features, is_temporary=True).compute_weights()
         models = [exchange.pull_model(hosted, features)]
         step = StepInput(problem, parameters, models, selection, duals)
         if parameters.is_statistics:

@@ -215,7 +215,9 @@ class ShardExchange:
             return None
         self._traffic["model_bytes"] += reply.count_bytes()
         try:
-            return await self._run_codec(is_long, partial(pull.decode_reply, reply))
+            return await self._run_codec(
+                is_long and not is_temporary, partial(pull.decode_reply, reply)
+            )
         except ChecksumError:
             logger.exception("model_changes_discarded")
             return await self._pull_model(

@@ -9,7 +9,13 @@ from msgspec.structs import replace
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.exchange.coded_rows import CodedRows
 from dualgap.solver.exchange.scale_codes import subtract_scales, subtract_weights
-from dualgap.solver.exchange.selections import ModelKey, ModelQuery, ModelSelection, hash_weights
+from dualgap.solver.exchange.selections import (
+    ModelKey,
+    ModelQuery,
+    ModelSelection,
+    hash_weights,
+    split_weights,
+)
 from dualgap.solver.exchange.set_cache import AnnouncedSet, ColumnIndex
 from dualgap.solver.kernels.arrays import Buffer, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.codecs import decode_indices
@@ -22,7 +28,7 @@ from dualgap.storage.digests import compute_digest
 
 # A worker that has missed one round, or skipped a job's last model, still gets only changes.
 _ANCESTOR_COUNT = 2
-# The changes from a known model, or the whole values with or without drifts, or the plain drifts.
+# The changes from a known model, the whole values, only the weights, or the plain drifts.
 _TableName = ModelKey | Literal["whole", "scan", "plain_drifts"]
 
 
@@ -114,18 +120,20 @@ class ModelSource:
         if name == "plain_drifts":
             return [_append_zero(compute_plain_drifts(self._state))]
         model, columns, known = self._state.model, self._model.columns, self._ancestors.get(name)
-        drifts = [] if name == "scan" else [_append_zero(model.drift_indices)]
+        if name == "scan":
+            return list(map(_append_zero, split_weights(self._model.weights, model.weight_indices)))
+        drifts = _append_zero(model.drift_indices)
         if known is None:
             ranks = np.zeros_like(columns.positions)
             scales = _list_scale_fields(columns.scales, columns.scales[:, :0], ranks)
-            return [_append_zero(model.weight_indices), *drifts, *scales]
+            return [_append_zero(model.weight_indices), drifts, *scales]
         known_weights, scales = known.weights, []
         if known.key[1] != self._model.key[1]:
             ranks = find_feature_ranks(known.column_index.numbering, columns.positions)
             known_weights = _take_weights(known_weights, ranks)
             scales = _list_scale_fields(columns.scales, known.columns.scales, ranks)
         arrays = columns.scales, model.weight_indices, known_weights
-        return [subtract_weights(model.proximal, *arrays), *drifts, *scales]
+        return [subtract_weights(model.proximal, *arrays), drifts, *scales]
 
 
 class HostedState(NamedTuple):

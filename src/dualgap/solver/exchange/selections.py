@@ -5,6 +5,7 @@ column has 0 for both and for its scale code.
 
 A CodedSelection has these fields: the grid indices of the weights, those of the drifts unless the
 worker needs none, and the results of subtract_scales unless it knows the scales.
+For a temporary set, it has those of split_weights instead.
 """
 
 from collections.abc import Iterable, Sequence
@@ -13,7 +14,7 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
-from dualgap.runtime.intrinsics import cast_to_bits
+from dualgap.runtime.intrinsics import cast_to_bits, cast_to_float
 from dualgap.runtime.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.exchange.coded_rows import CodedSelection
 from dualgap.solver.exchange.feature_sets import (
@@ -38,6 +39,7 @@ from dualgap.storage.digests import Digest, compute_digest
 ModelKey = tuple[Digest, Digest]
 _NO_CHANGE = SetChange(np.zeros(0, np.uint32), np.zeros(0, np.uint32))
 _NO_FIELDS = np.zeros((3, 0), np.int64)
+_NO_INTEGERS = NarrowIntegers(np.zeros(0, np.int8), np.zeros(0, np.int64))
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -53,7 +55,7 @@ class ChecksumError(ValueError):
 class ModelQuery(msgspec.Struct, frozen=True, array_like=True):
     """The worker has the known model for features.parent, or without a parent for features.
 
-    A temporary set serves one scan, so it gets no drifts. A pass with a change_scale of 0
+    A temporary set serves one scan, so it gets only weights. A pass with a change_scale of 0
     needs_plain_drifts, which lack the momentum.
     """
 
@@ -85,17 +87,23 @@ class ModelSelection(msgspec.Struct, frozen=True, array_like=True):
 
 @dataclass(frozen=True, eq=False)
 class SelectedModel:
-    """A worker's copy, in about 4 bytes per feature. drifts is None for a temporary set."""
+    """A worker's copy, in about 4 bytes per feature.
+
+    That of a temporary set has only coded_weights, which the threads of its scan decode.
+    """
 
     key: ModelKey
     features: FeatureSet
     proximal: ProximalParameters
-    scales: NarrowIntegers
-    weights: NarrowIntegers
-    drifts: NarrowIntegers | None
+    scales: NarrowIntegers = _NO_INTEGERS
+    weights: NarrowIntegers = _NO_INTEGERS
+    drifts: NarrowIntegers | None = None
     plain_drifts: NarrowIntegers | None = None
+    coded_weights: CodedSelection | None = None
 
     def compute_weights(self) -> Floats:
+        if self.coded_weights is not None:
+            return _join_weights(self.coded_weights.decode_fields(self.features.feature_count))
         return compute_weights(self.proximal, self.scales.widen_values(), self.weights)
 
 
@@ -141,12 +149,13 @@ class ModelPull:
         if reply.changes is not None:
             return self._apply_changes(reply, reply.changes)
         assert reply.values is not None
+        if self.query.features.is_temporary:
+            return SelectedModel(
+                reply.key, self._features, reply.proximal, coded_weights=reply.values
+            )
         fields = reply.values.decode_fields(self._features.feature_count)
-        has_drifts = not self.query.features.is_temporary
-        scales = narrow_integers(_decode_scales(fields[1 + has_drifts :]))
-        weights, drifts = narrow_integers(fields[0]), None
-        if has_drifts:
-            drifts = _store_drifts(fields[1])
+        scales = narrow_integers(_decode_scales(fields[2:]))
+        weights, drifts = narrow_integers(fields[0]), _store_drifts(fields[1])
         return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, drifts)
 
     def _apply_changes(self, reply: ModelSelection, changes: CodedSelection) -> SelectedModel:
@@ -165,6 +174,22 @@ class ModelPull:
             drifts[change.added] = added[1]
         stored = _store_drifts(drifts)
         return SelectedModel(reply.key, self._features, reply.proximal, scales, weights, stored)
+
+
+def split_weights(weights: Floats, indices: Integers) -> tuple[Integers, Integers]:
+    """Return the grid indices, and what their bits as floats lack of those of the weights.
+
+    That is the exponent of a spacing, which is shorter than the scales of a frequent column.
+    """
+    return indices, weights.view(np.int64) - indices.astype(np.float64).view(np.int64)
+
+
+@compile_kernel()
+def _join_weights(fields: Integers) -> Floats:
+    weights = np.empty(fields.shape[1])
+    for index in range(len(weights)):
+        weights[index] = cast_to_float(cast_to_bits(float(fields[0, index])) + fields[1, index])
+    return weights
 
 
 def _store_drifts(drifts: Integers) -> NarrowIntegers:

@@ -110,11 +110,18 @@ class FeatureSpace:
 
     generation changes with the numberings and the private features. Until reset_count changes,
     features are only added, and keep their private numbers. record_memory serves the shared records
-    and the limbs of the statistics in turn.
+    and the limbs of the statistics in turn. A space that is_temporary serves one scan, which would
+    not repay a smaller numbering.
     """
 
-    def __init__(self, dense_features: tuple[int, ...], threads: Threads) -> None:
-        self.dense_features, self.threads = dense_features, threads
+    def __init__(
+        self, dense_features: tuple[int, ...], threads: Threads, is_temporary: bool = False
+    ) -> None:
+        self.dense_features, self.threads, self._is_temporary = (
+            dense_features,
+            threads,
+            is_temporary,
+        )
         self.blocks: dict[int, PackedBlock] = {}
         self.generation = self.reset_count = 0
         self.record_memory = ReusableMemory(threads)
@@ -173,7 +180,8 @@ class FeatureSpace:
         self.slots = valued.create_numbering()
         slot_features = list_features(self.slots, self.threads)
         binary.add_features(np.append(codes, slot_features))
-        self.numbering, features = binary.create_numbering(), self.private_features[1:]
+        self.numbering = binary.create_numbering(keeps_bitmap=self._is_temporary)
+        features = self.private_features[1:]
         self.slot_ranks = find_feature_ranks(self.numbering, slot_features)
         self.private_ranks = find_feature_ranks(self.numbering, self.private_features)
         self.private_slots = find_feature_ranks(self.slots, self.private_features)

@@ -29,6 +29,7 @@ from dualgap.solver.local.records import (
     store_record,
 )
 from dualgap.solver.local.shard_features import (
+    SCAN_THREAD_FEATURE_COUNT,
     ListedFeatures,
     ShardFeatures,
     divide_features,
@@ -112,7 +113,9 @@ class LocalModel:
             def store_shard(shard: int) -> bool:
                 return store_part(self._shards[shard].list_ranks(), models[shard].compute_weights())
 
-            return map_shards(self._space, problem.layout, store_shard)
+            return map_shards(
+                self._space, problem.layout, store_shard, None, SCAN_THREAD_FEATURE_COUNT
+            )
 
         def copy_weights(store_part: StoreWeights) -> list[bool]:
             """A worker has usually set its records for a next pass, and they are in rank order."""

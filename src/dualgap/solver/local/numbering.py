@@ -86,7 +86,8 @@ class NumberingBuilder:
         for item in lists:
             _set_feature_bits(self._words, item)
 
-    def create_numbering(self) -> Numbering:
+    def create_numbering(self, keeps_bitmap: bool = False) -> Numbering:
+        """Unless keeps_bitmap, a sparse bitmap becomes a hash table, which is smaller."""
         if (words := self._words) is None:
             features = np.concatenate(self._lists, dtype=np.uint32, casting="unsafe")
             return create_hash_table(sort_features(features))
@@ -95,7 +96,7 @@ class NumberingBuilder:
         pairs = list(zip(parts, ranks.tolist(), strict=False))
         self._threads.map_items(lambda pair: _add_ranks(*pair), pairs[1:])
         bitmap = Numbering(words, int(ranks[-1]))
-        if bitmap.feature_count < self._min_bitmap_count:
+        if bitmap.feature_count < self._min_bitmap_count and not keeps_bitmap:
             return create_hash_table(list_features(bitmap, self._threads))
         return bitmap
 

@@ -25,7 +25,9 @@ from dualgap.solver.local.scans import Limbs
 
 # A shard's Python code holds the GIL for as long as its kernels take for this many features. With
 # more threads than such parts, passing the GIL tripled the time.
-_MIN_THREAD_FEATURE_COUNT = 2**12
+_PASS_THREAD_FEATURE_COUNT = 2**12
+# The same for a scan's sets, weights and updates, whose kernels do more for each feature.
+SCAN_THREAD_FEATURE_COUNT = 2**10
 _STRIPE_LOOKAHEAD, _BIT_GROUP_SIZE = 4, 4
 # Returns the ascending positions of a numbering's features in a shard, and their ranks.
 ListShard = Callable[[int], tuple[Indices, Indices]]
@@ -93,16 +95,19 @@ def map_shards(
     layout: ShardLayout,
     function: Callable[[int], Result],
     shards: Iterable[int] | None = None,
+    thread_feature_count: int = _PASS_THREAD_FEATURE_COUNT,
 ) -> list[Result]:
-    """Return function(shard) for some shards or for all, on as many threads as pay."""
+    """Return function(shard) for some shards or for all, with a thread for each
+    thread_feature_count features of a shard."""
     shards = list(range(layout.shard_count) if shards is None else shards)
-    count = space.numbering.feature_count // (layout.shard_count * _MIN_THREAD_FEATURE_COUNT)
+    count = space.numbering.feature_count // (layout.shard_count * thread_feature_count)
     return space.threads.deal_items(lambda _, item: function(item), shards, min(count, len(shards)))
 
 
 def divide_features(space: FeatureSpace, layout: ShardLayout) -> list[ShardFeatures]:
     list_shard = divide_numbering(space.numbering, layout)
-    return map_shards(space, layout, lambda shard: ShardFeatures(space, layout, shard, list_shard))
+    create_shard = partial(ShardFeatures, space, layout, list_shard=list_shard)
+    return map_shards(space, layout, create_shard, None, SCAN_THREAD_FEATURE_COUNT)
 
 
 def encode_statistics(space: FeatureSpace, limbs: Limbs, layout: ShardLayout) -> list[bytes]:
@@ -113,7 +118,7 @@ def encode_statistics(space: FeatureSpace, limbs: Limbs, layout: ShardLayout) ->
         return encode_rows(*((*list_shard(shard), sums) for list_shard, sums in pairs))
 
     lists = [divide_numbering(numbering, layout) for numbering in space.numberings]
-    return map_shards(space, layout, encode_update)
+    return map_shards(space, layout, encode_update, None, SCAN_THREAD_FEATURE_COUNT)
 
 
 def divide_numbering(numbering: Numbering, layout: ShardLayout) -> ListShard:

@@ -88,11 +88,17 @@ class WorkerSolver:
     """No method may run at the same time as another.
 
     An instance is invalid once any method has raised an exception. can_copy_rows tells whether
-    the heap has room for the blocks' rows, whose mapped pages are then released.
+    the heap has room for the blocks' rows, whose mapped pages are then released. is_temporary is
+    that of FeatureSpace.
     """
 
-    def __init__(self, threads: Threads, can_copy_rows: Callable[[], bool] = lambda: False) -> None:
-        self.threads, self._can_copy_rows = threads, can_copy_rows
+    def __init__(
+        self,
+        threads: Threads,
+        can_copy_rows: Callable[[], bool] = lambda: False,
+        is_temporary: bool = False,
+    ) -> None:
+        self.threads, self._can_copy_rows, self._is_temporary = threads, can_copy_rows, is_temporary
         self._scan_solver: WorkerSolver | None = None
         self._dual_memory = ReusableMemory(threads)
         self._generator = np.random.default_rng(0)  # That of the last pass.
@@ -340,7 +346,7 @@ class WorkerSolver:
         if counts[0] >= _MAX_SMALL_SCAN_FRACTION * counts[1]:
             return self
         if self._scan_solver is None or self._scan_solver.blocks.keys() != blocks.keys():
-            self._scan_solver = WorkerSolver(self.threads)
+            self._scan_solver = WorkerSolver(self.threads, is_temporary=True)
             self._scan_solver.add_blocks(blocks)
         return self._scan_solver
 
@@ -372,7 +378,7 @@ class WorkerSolver:
     def _create_space(
         self, dense_features: tuple[int, ...], blocks: Mapping[int, PackedBlock]
     ) -> None:
-        self._space = FeatureSpace(dense_features, self.threads)
+        self._space = FeatureSpace(dense_features, self.threads, self._is_temporary)
         self._space.add_blocks(blocks)
         self._square_sums = SquareSums(self._space)
         # The passes that remain before the blocks are copied, or -1 after an attempt to copy them.
