@@ -19,7 +19,7 @@ from tests.ingest.import_rules import CLIENT
 from tests.ingest.support import download_rows, report_history, write_content
 
 STEP_COUNT = 12
-START = 1_767_225_600
+START = 1_577_836_800  # 2020-01-01, so that no result depends on the current time.
 HOUR_ROW_COUNT = 200
 MAX_EXPIRED_FILE_COUNT = 3
 COLUMNS = "site", "user", "device"

@@ -36,10 +36,11 @@ def create_hours(hours, row_count=1000):
     return [create_file({hour: row_count}) for hour in hours]
 
 
-def import_files(before, files, hours=24, **rules):
+def import_files(before, files, hours=24, current_hour=None, **rules):
     stored, window = (before.partitions, before.window) if before else ((), Window(HOUR))
     rules = ImportRules(window=hours * HOUR, **rules)
-    return decide_import(stored, files, (), (), rules, (), window)
+    current_time = current_hour and current_hour * HOUR + 60
+    return decide_import(stored, files, (), (), rules, (), window, current_time=current_time)
 
 
 def get_first_hour(result):
@@ -223,14 +224,19 @@ def test_burst_expires_on_time():
         assert get_first_hour(result) == hour - 25
 
 
-def find_job_origin(files, window=NO_WINDOW):
+def weigh_files(files, window):
     dataset = Dataset(
         SimpleNamespace(event_time=SimpleNamespace(resolution=HOUR)),
         tuple(files),
         min_interval=window.min_interval,
         window_seconds=window.length,
+        future_interval=window.future_interval,
     )
-    weightings = compute_weightings(SimpleNamespace(half_life="6h"), {"clicks": dataset}, files)
+    return compute_weightings(SimpleNamespace(half_life="6h"), {"clicks": dataset}, files)
+
+
+def find_job_origin(files, window=NO_WINDOW):
+    weightings = weigh_files(files, window)
     return max(item.decay.newest_interval for item in weightings if item.decay) // HOUR
 
 
@@ -248,10 +254,89 @@ def test_ages_do_not_count_from_a_wrong_year_that_the_window_ignores():
     assert find_job_origin(result.partitions, result.window) == 47
 
 
+@pytest.mark.parametrize("replace", [False, True])
+@pytest.mark.parametrize("hours", [2, 48])
+@pytest.mark.parametrize(("error_hours", "file_count"), [(24, 24), (120, 24), (8760, 200)])
+def test_files_in_the_future_never_move_the_window(error_hours, file_count, hours, replace):
+    """The logs also reach and pass the times of the first two sets."""
+    files = create_hours(range(48))
+    result = import_files(None, files, hours, 48)
+    files += create_hours(range(48 + error_hours, 48 + error_hours + file_count))
+    result = import_files(result, files, hours, 48, replace=replace)
+    assert not result.deleted
+    for hour in range(48, 200):
+        files += create_hours([hour])
+        result = import_files(result, files, hours, hour + 1, replace=replace)
+        assert files[-1] in result.partitions
+        assert 0 <= get_first_hour(result) - (hour - hours + 1) <= 1
+        weightings = weigh_files(result.partitions, result.window)
+        assert weightings[result.partitions.index(files[-1])].scale >= 2 ** (-1 / 6)
+    assert (result.window.future_interval is None) == (error_hours < 200)
+
+
+def test_window_waits_while_all_new_files_are_in_the_future():
+    result = import_files(None, create_hours(range(48)), 48, 48)
+    for hour in range(48, 148):
+        result = import_files(result, create_hours([hour + 720]), 48, hour + 1)
+        assert result.added and not result.deleted
+    assert import_files(result, create_hours([148]), 48, 149).added
+
+
+def test_window_in_the_future_returns_to_the_first_current_file():
+    stored = import_files(None, create_hours(range(720, 744)), current_hour=48)
+    assert get_first_hour(stored) == 720
+    result = import_files(stored, create_hours([48]), current_hour=49)
+    assert get_first_hour(result) == 25 and len(result.partitions) == 25
+
+
+def test_single_future_interval_with_most_rows_moves_nothing():
+    stored = import_files(None, create_hours(range(24)), current_hour=24)
+    result = import_files(stored, create_hours([9000, 9000], 100_000), current_hour=24)
+    assert not result.deleted and result.window.future_interval == 9000 * HOUR
+
+
+@pytest.mark.parametrize("zone_hours", [-12, 0, 14])
+@pytest.mark.parametrize("has_wrong_file", [False, True])
+def test_local_times_with_nightly_pauses_are_not_in_the_future(zone_hours, has_wrong_file):
+    result = import_files(None, create_hours([9, *[9000] * has_wrong_file]), 48, 22)
+    for hour in (hour for hour in range(33, 240) if 9 <= hour % 24 < 18):
+        result = import_files(result, create_hours([hour]), 48, hour - zone_hours)
+        assert get_first_hour(result) == hour - 47
+
+
+@pytest.mark.parametrize("current_hour", [1, 50, 10**5])
+def test_clock_does_not_stop_a_simulation_or_a_backtest(current_hour):
+    result = None
+    for hour in (*range(20, 100), *range(110, 140)):
+        result = import_files(result, create_hours([hour]), current_hour=current_hour)
+    assert get_first_hour(result) == 116
+
+
+@pytest.mark.parametrize(
+    ("current_hours", "row_count", "current_hour", "expected"),
+    [
+        ([720, 721], 300, 722, 698),
+        ([720, 721], 1000, 800, 0),
+        ([720, 721], 20, 722, 0),
+        ([721], 1000, 722, 0),
+    ],
+)
+def test_fresh_import_omits_a_backfill_before_rows_of_today(
+    current_hours, row_count, current_hour, expected
+):
+    files = [*create_hours(range(24)), *create_hours(current_hours, row_count)]
+    if row_count == 20:
+        with pytest.raises(ConflictError, match="omit the files whose times are wrong"):
+            import_files(None, files, current_hour=current_hour)
+    else:
+        assert get_first_hour(import_files(None, files, current_hour=current_hour)) == expected
+
+
 @pytest.mark.parametrize(
     "day_count", [30, pytest.param(5, marks=mark_known_issue("wrong-files-hide-correct-ones"))]
 )
 def test_correct_file_is_stored_after_half_a_window_with_a_wrong_date(day_count):
+    """All times are in the past, so the clock does not tell them from logs that resume."""
     result = import_files(None, create_hours(range(48)), 48)
     result = import_files(result, create_hours(range(48 + 24 * day_count, 72 + 24 * day_count)), 48)
     if not import_files(result, create_hours([72]), 48).added:

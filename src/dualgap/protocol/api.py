@@ -195,7 +195,8 @@ class AddPartitions(Change[None], frozen=True):
     New blobs were put with write_sequence.
 
     With identities, the dataset then has only those partitions, in that order, and snapshot.
-    With expiry, it then has that min_interval, window_seconds and expired_files.
+    With expiry, it then has that min_interval, window_seconds and expired_files, and
+    future_interval and has_backfill.
     """
 
     dataset: str
@@ -206,6 +207,8 @@ class AddPartitions(Change[None], frozen=True):
     expiry: tuple[int | None, int | None, dict[int, int]] | None = None
     snapshot: Snapshot | None = None
     column_history: ColumnHistory | None = None
+    future_interval: int | None = None
+    has_backfill: bool = False
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("dataset", self.dataset), ("import", self.dataset)]

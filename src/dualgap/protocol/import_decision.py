@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.lake.snapshots import Snapshot
+from dualgap.protocol.current_time import apply_current_time
 from dualgap.protocol.duplicates import (
     Overlap,
     find_overlap,
@@ -46,6 +47,10 @@ class ImportRules:
             raise InvalidInputError(f"--missing {self.missing!r} is not 'keep' or 'delete'")
         if self.overwrite and self.append:
             raise InvalidInputError("--overwrite excludes --append")
+
+    @property
+    def resets_window(self) -> bool:
+        return self.replace and self.missing != "keep"
 
 
 @dataclass(frozen=True)
@@ -110,6 +115,7 @@ def decide_import(
     window: Window = NO_WINDOW,
     outdated: Collection[str] = (),
     directory_keys: Mapping[str, int] | None = None,
+    current_time: int | None = None,
 ) -> ImportResult:
     """Return the result of importing files, or raise ConflictError.
 
@@ -118,7 +124,8 @@ def decide_import(
     arguments of --on-workers. Each of earlier_versions has the new files by identity, as they are
     read with the fewer columns of some stored partitions. window is the dataset's. A file replaces
     a partition whose identity is in outdated even if their rows are equal. directory_keys are those
-    of the listing, and None means that only the workers of files have answered.
+    of the listing, and None means that only the workers of files have answered. current_time is
+    that of the client's clock, in Unix seconds.
     """
     by_priority = sorted([*stored, *files], key=lambda part: part.identity in outdated)
     relations = _RowRelations(by_priority, prefixes)
@@ -200,11 +207,18 @@ def decide_import(
     else:
         by_identity |= {key: replace(listed[key], has_alphabetical_order=False) for key in order}
     stored_identities = {part.identity for part in stored}
-    if rules.replace and rules.missing != "keep":
-        window = Window(window.resolution)
+    if rules.resets_window:
+        window = Window(window.resolution, future_interval=window.future_interval)
+    has_stored_start = window.min_interval is not None
+    if current_time is not None:
+        window = apply_current_time(
+            window, rules.window, by_identity.values(), stored_identities, current_time
+        )
     if rules.window:
         window = move_window(window, rules.window, by_identity.values(), stored_identities)
     expired = window.select_expired(by_identity.values(), [*stored, *files])
+    if has_stored_start and expired - stored_identities:
+        window = window._replace(has_backfill=True)
     if missing := [part for part in missing if part.identity not in expired]:
         raise ConflictError(_describe_missing(missing, path_index))
     for part in (part for part in emptied if part.identity not in expired):

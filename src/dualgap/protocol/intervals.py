@@ -26,6 +26,8 @@ MAX_OUTAGE_SECONDS = 7 * 86_400
 LONG_GAP_FACTOR, SINGLE_FILE_FACTOR = 1 / 2, 1 / 4
 # The row counts of logs vary with this period.
 DAY_SECONDS = 86_400
+# Logs may have local times. Rows that are further ahead of the current time have a wrong clock.
+MAX_ZONE_OFFSET_SECONDS = 14 * 3600
 
 
 def compute_weighted_median(sizes: Iterable[int]) -> int:

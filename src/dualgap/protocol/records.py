@@ -175,7 +175,10 @@ class Dataset(msgspec.Struct, frozen=True):
     Intervals that start before min_interval have expired, and every partition has a later one.
     expired_files has the last interval of files without a later one, by the keys of
     compute_file_key, so that an import need not read them again. window_seconds is the last
-    --window, if it is known. column_history is recorded only with --feature-columns.
+    --window, if it is known. The intervals from future_interval on were in the future at the last
+    import, so none is the newest. has_backfill is set if a file had expired before its import, so
+    that a fresh import may have an earlier window. column_history is recorded only with
+    --feature-columns.
 
     With snapshot, the partitions are all of its data files that have unexpired rows.
     selected_features is set for a job's selection, to the features that its rows have.
@@ -192,6 +195,8 @@ class Dataset(msgspec.Struct, frozen=True):
     window_seconds: int | None = None
     column_history: ColumnHistory = ColumnHistory()
     selected_features: tuple[Feature, ...] | msgspec.UnsetType = msgspec.UNSET
+    future_interval: int | None = None
+    has_backfill: bool = False
 
     def require_complete_snapshot(self, name: str, kept: Sequence[Partition]) -> None:
         if self.snapshot and 0 < len(kept) < len(self.partitions):
@@ -258,6 +263,7 @@ class Dataset(msgspec.Struct, frozen=True):
             for part in self.partitions
         ]
         window = [] if self.min_interval is None else [self.min_interval]
+        window += [] if self.future_interval is None else [self.future_interval]
         return compute_digest(msgspec.json.encode([*keys, *window]))
 
 

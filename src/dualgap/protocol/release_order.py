@@ -3,13 +3,11 @@
 import math
 from collections.abc import Hashable, Mapping, Sequence
 
+from dualgap.protocol.intervals import MAX_ZONE_OFFSET_SECONDS
 from dualgap.protocol.records import Dataset, ModelRecord, Partition, Version
 from dualgap.protocol.transitions import RETAINED_CERTIFIED_VERSIONS
 from dualgap.protocol.windows import get_window
 from dualgap.storage.digests import Digest
-
-# Logs may have local times. Rows that end later than this after their release have a wrong clock.
-MAX_ZONE_OFFSET_SECONDS = 14 * 3600
 
 
 def list_compared_versions(record: ModelRecord) -> list[Version]:

@@ -4,6 +4,8 @@ from collections.abc import Collection, Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from dualgap.errors import ConflictError
 from dualgap.protocol.intervals import (
     DAY_SECONDS,
@@ -27,13 +29,19 @@ DEFAULT_WINDOW_SECONDS = 7 * 86_400
 
 
 class Window(NamedTuple):
-    """Intervals before min_interval have expired. length is --window, in seconds like the rest."""
+    """Intervals before min_interval have expired. length is --window, in seconds like the rest.
+
+    future_interval and has_backfill are those of Dataset.
+    """
 
     resolution: int = 1
     min_interval: int | None = None
     length: int | None = None
+    future_interval: int | None = None
+    has_backfill: bool = False
 
     def find_newest_interval(self, partitions: Collection[Partition]) -> int | None:
+        partitions = self.omit_future_rows(partitions)
         counts = count_regular_rows(partitions, self.min_interval, self.resolution)
         if not self.length:
             return find_newest_interval(counts, self.resolution, DEFAULT_WINDOW_SECONDS)
@@ -42,6 +50,16 @@ class Window(NamedTuple):
         if newest is None:
             return None
         return find_sparse_tail(counts, newest, self.resolution, self.length)
+
+    def omit_future_rows(self, partitions: Collection[Partition]) -> Collection[Partition]:
+        """Return partitions without the counts from future_interval on, unless all have those."""
+        if (stop := self.future_interval) is None:
+            return partitions
+        return [
+            replace(part, interval_row_counts=counts)
+            for part in partitions
+            if (counts := tuple(item for item in part.interval_row_counts if item[0] < stop))
+        ] or partitions
 
     def select_expired(
         self, partitions: Collection[Partition], candidates: Iterable[Partition]
@@ -83,7 +101,13 @@ NO_WINDOW = Window()
 def get_window(dataset: Dataset) -> Window:
     if not (event_time := dataset.specification.event_time):
         return NO_WINDOW
-    return Window(event_time.resolution, dataset.min_interval, dataset.window_seconds)
+    return Window(
+        event_time.resolution,
+        dataset.min_interval,
+        dataset.window_seconds,
+        dataset.future_interval,
+        dataset.has_backfill,
+    )
 
 
 def list_retaining_intervals(partition: Partition, resolution: int) -> list[int]:
@@ -172,7 +196,7 @@ def _refuse_wrong_times(
         newest == last and lost_count <= MAX_LOSS_RATIO * later_count
     ):
         return
-    sizes = sorted(counts[item] for item in index.populated if 0 <= previous - item < length)
+    sizes = sorted(counts[item] for item in index.populated if 0 <= previous - item < length) or [0]
     # If the window waits, nothing is lost, and the logs may resume in their quietest interval.
     min_count = sizes[0] / 3 if newest == previous else sizes[len(sizes) // 4] / 2
     if max(counts[item] for item in index.populated if item > previous) > min_count:

@@ -65,6 +65,8 @@ def _find_job_origin(
     counts: Mapping[int, int], datasets: Collection[Dataset], resolution: int, half_life: int
 ) -> int | None:
     """A window has no backfill, but may retain a file with a wrong date that it does not follow."""
+    if stops := [item.future_interval for item in datasets if item.future_interval is not None]:
+        counts = {start: n for start, n in counts.items() if start < max(stops)} or counts
     if any(dataset.min_interval is None for dataset in datasets):
         return find_origin_of_ages(counts, resolution, half_life)
     ends = (get_window(item).find_newest_interval(item.partitions) or 0 for item in datasets)

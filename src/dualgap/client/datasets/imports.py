@@ -6,6 +6,7 @@ This module lists, parses and commits. protocol/import_decision.py decides what 
 import dataclasses
 import logging
 import math
+import time
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -176,6 +177,8 @@ class _ImportPlanner:
     async def _plan_import(self, min_interval: float) -> tuple[ImportResult, AddPartitions]:
         """An expired file is read again if it has an interval from min_interval on."""
         record = await find_dataset(self._connection, self._name)
+        if record and record.has_backfill and self._options.rules.resets_window:
+            record = replace(record, expired_files={})  # A fresh import may retain those files.
         stored = record.partitions if record else ()
         expired_keys = select_expired_keys(record, min_interval) - self._rewritten_keys
         listing = await self._update_listing(
@@ -246,6 +249,7 @@ class _ImportPlanner:
             window,
             outdated,
             listing.directory_keys,
+            int(time.time()),
         )
         omitted_keys = [*listing.expired_keys, *map(get_content_key, copies)]
         if not select_expired_keys(record, get_min_interval(result)).issuperset(omitted_keys):
@@ -301,6 +305,8 @@ class _ImportPlanner:
             (result.min_interval, result.window.length, expired_files),
             snapshot,
             column_history,
+            result.window.future_interval,
+            result.window.has_backfill,
         )
         self._last_plan = (record, listing, min_interval), (result, request)
         return result, request
