@@ -152,7 +152,9 @@ async def evaluate_dataset(
         blobs.network, workers, requests, version.round_deadline_seconds, retry_timeout, holders
     )
     total = merge_block_metrics(results)
-    unmatched = find_unmatched_values(f"dataset {name!r}", query.conditions, total.value_matches)
+    unmatched = find_unmatched_values(
+        f"dataset {name!r}", query.conditions, total.value_matches, [dataset.specification]
+    )
     if not (total.sums.row_count or selection.has_all_rows):
         raise selection.create_empty_error()
     return total, unmatched

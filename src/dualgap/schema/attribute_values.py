@@ -7,12 +7,15 @@ import contextlib
 import functools
 import re
 import unicodedata
+from decimal import Decimal, InvalidOperation
 from uuid import UUID
 
 from dualgap.errors import InvalidInputError
 from dualgap.schema.column_types import (
     BOOLEAN_NUMBERS,
+    FLOAT,
     FLOAT_TYPES,
+    MISSING_NUMBERS,
     encode_text,
     is_hashed_as_string,
 )
@@ -64,3 +67,17 @@ def fold_spelling(key: bytes) -> str:
     """Remove the differences of letter case, Unicode form, padding and quotes from a key."""
     text = unicodedata.normalize("NFKC", key.decode()).casefold().strip(" '\"")
     return LEADING_ZEROS.sub("", text)
+
+
+@functools.lru_cache(MAX_CACHED_VALUE_COUNT)
+def parse_number(key: bytes) -> Decimal | None:
+    """Return the exact number that key spells with a decimal point or comma, if any."""
+    text = key.decode().strip(" ").replace(",", ".")
+    with contextlib.suppress(InvalidOperation):  # The exponent is too large.
+        return Decimal(text) if FLOAT.fullmatch(text) else None
+    return None
+
+
+def is_word(key: bytes) -> bool:
+    """Whether a column of numbers cannot have key."""
+    return parse_number(key) is None and key.decode().strip(" ").lower() not in MISSING_NUMBERS

@@ -73,6 +73,7 @@ def evaluate_files(
         raise InvalidInputError(f"--negative-sampling-rate does not apply to the {loss} loss")
     parts, groups, pending_row_count = list[MetricSums](), GroupSums(model, MAX_BIN_COUNT), 0
     value_matches: tuple[ValueMatches, ...] = ()
+    specifications = {metadata.specification}
     for path in iterate_unmoved_files(list_partition_states(list_locations(paths))):
         source = open_source(
             path,
@@ -90,6 +91,7 @@ def evaluate_files(
             if row_filter is None:  # An empty file has neither batches nor columns.
                 file_conditions = _create_conditions(source.specification, conditions)
                 row_filter = RowFilter(len(first_labels), file_conditions, sampling)
+                specifications.add(source.specification)
             if row_filter != ALL_ROWS:
                 matches = find_filter_matches(batch.rows, row_filter)
                 value_matches = merge_value_matches([*value_matches, *matches])
@@ -109,7 +111,7 @@ def evaluate_files(
                 parts, pending_row_count = [merge_metric_sums(parts, MAX_BIN_COUNT)], 0
                 groups.sum_pending_rows()
     total = merge_metric_sums(parts, MAX_BIN_COUNT)
-    unmatched = find_unmatched_values("the files", conditions, value_matches)
+    unmatched = find_unmatched_values("the files", conditions, value_matches, [*specifications])
     if conditions and not total.row_count:
         raise InvalidInputError(f"the files have no row with {format_conditions(conditions)}")
     fields = metrics.report_metrics(metadata, total, calibration_bins)

@@ -13,10 +13,10 @@ from dualgap import ReadOptions
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.views import describe_job
 from dualgap.scoring.evaluation import evaluate_files
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 FIRST_UUID, SECOND_UUID = UUID(int=3**80), UUID(int=5**55)
 IGNORED = ReadOptions(attribute_columns=("key",), ignore_columns=("key",))
+SELECTED = ReadOptions(attribute_columns=("key",), feature_columns=("site",))
 LONG_NAME = 'Korea, "South"'
 
 
@@ -134,12 +134,35 @@ def test_type_of_an_ignored_attribute_refuses_no_file(logs, stored, evaluated):
     assert evaluate_files([path], model, where={"key": stored[0]})["row_count"] == count // 2
 
 
-@mark_known_issue("ignored-attribute-has-two-spellings")
-def test_ignored_number_of_text_files_has_any_digits(logs):
-    for text in "0.5", "0.50":
-        logs.add_file([text], suffix="csv")
-    if (row_count := logs.train_model(where="key=0.5")[0].metadata.row_count) != 8:
-        raise KnownIssueError(f"row_count={row_count}, expected 8")
+@pytest.mark.parametrize("options", [IGNORED, SELECTED], ids=["ignored", "unselected"])
+@pytest.mark.parametrize(("listed", "other"), [("0.5", "0.50"), ("8", "08"), ("2.0", "2")])
+def test_other_spelling_of_a_listed_number_is_refused(logs, options, listed, other):
+    logs.add_file([listed, "0.25", "NA"], options, "csv")
+    model = logs.train_model(where=f"key={listed}")[0]
+    logs.add_file([other], options, "csv")
+    message = f"have '{other}' in column 'key'.* key={listed},{other}. .*--string-columns key"
+    with pytest.raises(InvalidInputError, match=message):
+        logs.train_model(where=f"key={listed}", warm_start=True)
+    for evaluate in logs.list_evaluators():
+        with pytest.raises(InvalidInputError, match=message):
+            evaluate(f"key={listed}")
+        assert evaluate(f"key={listed},{other}")["row_count"] == 8
+        assert evaluate("key=0.25")["row_count"] == 4
+    assert logs.train_model(where=f"key={listed},{other}")[0].metadata.row_count == 8
+
+    stated = ReadOptions(string_columns=("key",), ignore_columns=("key",))
+    assert evaluate_files(logs.paths, model, stated, where={"key": listed})["row_count"] == 4
+    logs.client.import_files(
+        logs.name, logs.paths, replace(options, string_columns=("key",), ignore_columns=("key",))
+    )
+    logs.add_file(["0.75"], options, "csv")
+    logs.check_values({listed: 4, other: 4, "0.25": 4, "0.75": 4, "NA": 4}, {listed: 4})
+
+
+def test_long_identifiers_are_not_rounded_to_one_number(logs):
+    values = [f"0{10**20}", f"0{10**20 + 1}", f"0{10**20 + 2}.5"]
+    logs.add_file(values, suffix="csv")
+    assert logs.train_model(where={"key": values[0]})[0].metadata.row_count == 4
 
 
 def test_uuid_may_be_text_or_bytes(logs):

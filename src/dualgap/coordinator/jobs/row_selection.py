@@ -293,7 +293,8 @@ def _validate_rows(
     parts = [part for item in selections for part in partitions[item.name]]
     owner = f"dataset {' or '.join(repr(item.name) for item in selections)}"
     matches = (item for part in parts for item in part.value_matches or ())
-    unmatched = find_unmatched_values(owner, conditions, matches)
+    specifications = [item.specification for item in selections]
+    unmatched = find_unmatched_values(owner, conditions, matches, specifications)
     if not any(part.summary.row_count for part in parts):
         raise selections[0].create_empty_error()
     return unmatched
