@@ -29,6 +29,7 @@ So both are accepted, a pruning counts and deletes only the newest backup's hist
 | Restore the highest sequence number by default | Silently takes the abandoned state after a rollback, and a busy copy overtakes the original |
 | Compare paths or addresses | Rejected on paper: a copy in another container has the same ones |
 | Keep the backups of 0.4.0, and those of a restored predecessor | Rejected on paper: after every upgrade or restore, no pruning would erase their rows, and `restore` would need an id |
+| Keep them for 14 days, in prunings only | Chosen later. By then a running original has made a backup, which separates the histories |
 
 A pruning takes its history from the newest backup, since `--prune-only` has no cluster. If another history completes a backup between a command's backup and its pruning, N applies to that one.
 

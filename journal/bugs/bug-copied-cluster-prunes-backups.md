@@ -15,5 +15,9 @@ model tester showed to prune the original's later ones, is another history too.
 
 **Failed attempt.** Refusing a copy [stopped legitimate backups](bug-replaced-store-stops-backups.md).
 
-**Open.** A copy prunes the backups of 0.4.0, which have no store id, and a cluster that was restored from the newest backup prunes that one and earlier ones.
-The location has the same contents as after an upgrade or a replacement, so no rule can tell them apart: `test_copy_retains_the_backup_that_it_appears_to_continue`.
+**Second fix.** A copy still pruned the backups of 0.4.0, which have no store id, and a cluster that was restored from the newest backup pruned that one and earlier ones.
+The location then has the same contents as after an upgrade or a replacement, but only until the original's next backup. So a pruning now retains a predecessor's backups for 14 days, which covers a weekly schedule.
+The leaders' clocks measure that. A slow one retains them longer, and one that is 14 days ahead prunes as before. The test is `test_copy_retains_the_backup_that_it_appears_to_continue`.
+
+**Cost.** After an upgrade or a restore, `--keep-last` erases the deleted rows of earlier backups 14 days later, unless their manifests are deleted. Three tests that expected the immediate pruning now let that time pass:
+`test_restored_cluster_prunes_a_predecessor_only_without_later_backups`, `test_backup_of_format_version_1_is_continued_and_pruned` and `test_restore_requires_an_id_after_a_rollback_to_an_older_backup`.

@@ -24,10 +24,12 @@ def encode_blobs(text):
     return {compute_digest(item.encode() * 8): item.encode() * 8 for item in text}
 
 
-def take_snapshot(text, cluster_ids=("a", ""), store_id="store", sequence=None, restored_id=""):
+def take_snapshot(
+    text, cluster_ids=("a", ""), store_id="store", sequence=None, restored_id="", day=0
+):
     root, blobs = encode_record(Root()), list(encode_blobs(text))
     sequence = sequence or next(_SEQUENCES)
-    return Snapshot(*cluster_ids, 0.0, root, blobs, store_id, sequence, restored_id)
+    return Snapshot(*cluster_ids, day * 86_400.0, root, blobs, store_id, sequence, restored_id)
 
 
 def copy_blobs(store, backup_id, snapshot, text, is_full=False):

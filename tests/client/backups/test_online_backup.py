@@ -294,12 +294,14 @@ def test_copy_of_the_cluster_starts_another_history(tmp_path):
 
 @pytest.mark.parametrize("restored_index", [0, 1])
 def test_restore_requires_an_id_after_a_rollback_to_an_older_backup(
-    source, target, tmp_path, restored_index
+    source, target, tmp_path, monkeypatch, restored_index
 ):
     client, is_rollback = target[1], restored_index == 0
     backup_ids = [source[1].create_backup(tmp_path).backup_id for _ in range(2)]
     client.restore_backup(tmp_path, backup_ids[restored_index])
     client.create_backup(tmp_path)
+    assert Client.prune_backups(tmp_path, 1) == []
+    monkeypatch.setattr(store_module, "PREDECESSOR_RETENTION_SECONDS", 0)
     assert Client.prune_backups(tmp_path, 1) == ([] if is_rollback else backup_ids)
     with pytest.raises(ConflictError, match="2 histories" if is_rollback else "not empty"):
         client.restore_backup(tmp_path)

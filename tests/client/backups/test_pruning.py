@@ -19,7 +19,6 @@ from tests.client.backups.support import (
     write_backup,
 )
 from tests.client.backups.support import store as store
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 RELEASED_BACKUP = Path(__file__).parents[2] / "compatibility/fixtures/0.4.0/backups.tar.xz"
 OMISSIONS = {
@@ -138,7 +137,7 @@ def test_restored_cluster_prunes_a_predecessor_only_without_later_backups(
     store, restored_index, deleted_count
 ):
     backup_ids = [write_backup(store, text).backup_id for text in "ab"]
-    write_backup(store, "c", cluster_ids=("b", "a"), restored_id=backup_ids[restored_index])
+    write_backup(store, "c", cluster_ids=("b", "a"), restored_id=backup_ids[restored_index], day=14)
     assert store.prune_backups(1) == backup_ids[:deleted_count]
     assert write_backup(store, "d") == store.verify_backup(None)
 
@@ -149,14 +148,20 @@ def test_original_continues_after_the_backup_of_an_upgraded_copy(store):
     assert write_backup(store, "ab") == store.verify_backup(None)
 
 
-@mark_known_issue("copied-cluster-prunes-backups")
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_copy_retains_the_backup_that_it_appears_to_continue(store, is_restored):
-    backup_id = write_backup(store, "ab", store_id="store" if is_restored else "").backup_id
-    options = {"cluster_ids": ("b", "a"), "restored_id": backup_id} if is_restored else {}
-    write_backup(store, "a", store_id="copy", **options)
-    if store.prune_backups(1):
-        raise KnownIssueError(f"the copy has deleted backup {backup_id}")
+    """The original makes a backup every week, and the copy every day."""
+    store_id = "store" if is_restored else ""
+    originals = [write_backup(store, "ab", store_id=store_id)]
+    restored = {"cluster_ids": ("b", "a"), "restored_id": originals[0].backup_id}
+    copies = []
+    for day in range(1, 22):
+        if day % 7 == 0:
+            originals.append(write_backup(store, "ab", store_id=store_id, day=day))
+        options = restored if is_restored else {}
+        copies.append(write_backup(store, "ac", store_id="copy", day=day, **options).backup_id)
+        assert store.prune_backups(1) == copies[-2:-1]
+        verify_backups(store, originals)
 
 
 def test_only_one_of_two_clusters_completes_a_first_backup(store):
@@ -240,8 +245,9 @@ def test_file_that_a_cancelled_backup_writes_later_is_pruned(store):
 def test_backup_of_format_version_1_is_continued_and_pruned(store):
     shutil.unpack_archive(RELEASED_BACKUP, store.location, filter="data")
     released = store.verify_backup(None)
-    cluster_ids = store.read_manifest(released.backup_id).cluster_id, ""
-    backup = write_backup(store, "a", cluster_ids=cluster_ids)
+    manifest = store.read_manifest(released.backup_id)
+    day = manifest.created_at // 86_400 + 15
+    backup = write_backup(store, "a", cluster_ids=(manifest.cluster_id, ""), day=day)
     assert store.prune_backups(2) == []
     verify_backups(store, [released, backup])
     assert store.prune_backups(1) == [released.backup_id] and read_stored_text(store) == "a"

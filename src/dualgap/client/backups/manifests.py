@@ -1,11 +1,15 @@
 """A backup's manifest, and which backups are known to continue each other."""
 
+import math
 from collections.abc import Mapping
 from datetime import UTC, datetime
 
 import msgspec
 
 from dualgap.storage.digests import Digest
+
+# A test system looks like a successor until the original's next backup, which may be weekly.
+PREDECESSOR_RETENTION_SECONDS = 14 * 86_400
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -36,11 +40,14 @@ class Manifest(msgspec.Struct, frozen=True):
         )
 
 
-def group_histories(manifests: Mapping[str, Manifest | None]) -> list[dict[str, Manifest]]:
+def group_histories(
+    manifests: Mapping[str, Manifest | None], min_predecessor_age: float = -math.inf
+) -> list[dict[str, Manifest]]:
     """Partition the readable manifests by backup id. The newest one's history is first.
 
     An origin joins the history of a cluster into which its newest backup was restored.
-    That of format version 1 also joins the history of a later backup of its cluster.
+    That of format version 1 also joins the history of a later backup of its cluster. Either
+    happens only once that history has a backup that is min_predecessor_age seconds younger.
     """
     histories: list[dict[str, Manifest]] = []
     origin_histories: dict[tuple[str, str], dict[str, Manifest]] = {}
@@ -51,6 +58,7 @@ def group_histories(manifests: Mapping[str, Manifest | None]) -> list[dict[str, 
             successors = (
                 history
                 for history in histories
+                if history[max(history)].created_at - manifest.created_at >= min_predecessor_age
                 for later in history.values()
                 if later.restored_backup_id == backup_id
                 or (not manifest.store_id and later.cluster_id == manifest.cluster_id)

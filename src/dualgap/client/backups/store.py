@@ -20,7 +20,11 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from dualgap.client.backups.manifests import Manifest, group_histories
+from dualgap.client.backups.manifests import (
+    PREDECESSOR_RETENTION_SECONDS,
+    Manifest,
+    group_histories,
+)
 from dualgap.errors import (
     ConflictError,
     FormatVersionError,
@@ -290,7 +294,8 @@ class BackupStore:
         for _ in range(MAX_LISTING_COUNT):
             if not (complete_ids := self.list_backup_ids()):
                 raise NotFoundError(f"{self.location} has no complete backup")
-            histories = group_histories(self._read_manifests(complete_ids))
+            manifests = self._read_manifests(complete_ids)
+            histories = group_histories(manifests, PREDECESSOR_RETENTION_SECONDS)
             others = {key: item for history in histories[1:] for key, item in history.items()}
             own_ids = [backup_id for backup_id in complete_ids if backup_id not in others]
             try:
