@@ -102,6 +102,11 @@ def test_catch_up_moves_the_window(hours):
     assert get_first_hour(import_files(stored, create_hours(hours))) == hours[-1] - 23
 
 
+def test_catch_up_after_a_long_outage_may_have_fewer_rows():
+    stored = import_files(None, create_hours(range(24)))
+    assert get_first_hour(import_files(stored, create_hours(range(400, 424), 800))) == 400
+
+
 def test_shorter_window_and_large_backfill_are_accepted():
     stored = import_files(None, create_hours(range(1000, 1168)), 168)
     assert len(import_files(stored, create_hours([1168], 20), 1).deleted) == 168
