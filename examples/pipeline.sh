@@ -36,6 +36,9 @@ dualgap import "$window" --dataset bids --replace --max-invalid-rows 10 \
 # A new column appears in the holdout first, which may have only the features of the model.
 trained_features=$("${run_state[@]}" features bids)
 mapfile -t features <<<"$trained_features"
+# A dataset keeps its columns, so the holdout needs a new one when the window loses a column.
+lost_features=$("${run_state[@]}" lost-features bids-holdout bids)
+[[ -z $lost_features ]] || dualgap dataset delete bids-holdout
 dualgap import "$holdout" --dataset bids-holdout --replace "${columns[@]}" "${features[@]}"
 "${run_state[@]}" check-holdout "$holdout" bids
 

@@ -7,7 +7,8 @@ release JOB_ID MODEL        The retained version of MODEL that the job has train
 later-job RUN MODEL LOG     A job of a later run that has been released as MODEL, if any
 check-holdout PATH DATASET  Exits with 1 unless PATH has rows, and DATASET has none of its files
 wait MODEL                  Waits for the job of MODEL that a killed run has left active, if any
-features DATASET         The import options for the features that have had values, one per line
+features DATASET            The import options for the features that its rows have, one per line
+lost-features OLD DATASET   The features of the dataset OLD, if any, that no row of DATASET has
 
 Each attempt appends its RUN to the file LOG. A run is later if its first line is.
 later-job records in LOG that RUN has no job yet. Without that record, RUN may be older than LOG,
@@ -123,14 +124,21 @@ def list_releases(client: Client, model: str) -> dict[str, int]:
 
 
 def format_feature_options(client: Client, dataset: str) -> str:
-    specification = client.get_dataset(dataset).specification
+    record = client.get_dataset(dataset)
+    specification, features = record.specification, sorted(record.list_present_features())
     assert specification.hashing
-    features = sorted(specification.list_typed_features())
     columns = [names[0] for names in features if len(names) == 1]
     numeric = [name for name in columns if name in specification.hashing.numeric_columns]
     options = [("feature-columns", columns), ("numeric-columns", numeric)]
     options += [("cross", list(names)) for names in features if len(names) > 1]
     return "\n".join(f"--{option}={','.join(names)}" for option, names in options if names)
+
+
+def list_lost_features(client: Client, old_dataset: str, dataset: str) -> str:
+    old = client.list_datasets().get(old_dataset)
+    features = hashing.list_features() if old and (hashing := old.specification.hashing) else set()
+    lost = features - client.get_dataset(dataset).list_present_features()
+    return " ".join(sorted(map(",".join, lost)))
 
 
 QUERIES: dict[str, Callable[..., str]] = {
@@ -140,6 +148,7 @@ QUERIES: dict[str, Callable[..., str]] = {
     "check-holdout": check_holdout,
     "wait": wait_for_model,
     "features": format_feature_options,
+    "lost-features": list_lost_features,
 }
 tls_directory = os.environ.get("DUALGAP_TLS_DIRECTORY") or None
 try:

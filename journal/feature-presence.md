@@ -28,6 +28,8 @@ Refusing all that the job's rows lack would stop an hourly pipeline whenever a f
 
 **Failed attempt.** `examples/pipeline.sh` imported its holdout with only the features of the unexpired rows. By the rules of imports, its kept holdout dataset would refuse that shorter list, so it was reverted.
 
+**Later.** A wrong loss was the worse result, so the job's rows now decide for `--validation-dataset` too. The pipeline deletes its holdout dataset when the list gets shorter.
+
 ## Cost
 
 These are CPU seconds to parse and hash 1e6 Parquet rows with 26 integer columns, of which 13 have missing cells. Each is the least of three reads, in three alternating runs on a machine with a load average near 40.

@@ -12,7 +12,10 @@
 
 **Cost.** [Parsing takes longer](../feature-presence.md#cost). `evaluate --dataset` refuses rows with such a column.
 
-**Open.** Two tests are expected to fail.
+**Second fix.** The losses of `--validation-dataset` still included the colliding weights of such a column. A submission now compares the holdout with the features of the job's rows, as `evaluate --dataset` does.
+Stored rows cannot omit a column, so the losses cannot be corrected. `examples/pipeline.sh` recreates its holdout dataset when the window loses a column, and so continues when that column returns.
+The tests are `test_holdout_is_refused_for_a_column_that_only_unselected_training_rows_have`, which replaces an expected failure, and `test_holdout_is_refused_until_it_omits_a_column_of_expired_rows`.
 
-- `test_holdout_loss_omits_a_column_that_only_unselected_training_rows_have`: the losses of `--validation-dataset` include the colliding weights of such a column. The published model skips it.
+**Open.** One test is expected to fail.
+
 - `test_selectors_with_many_combinations_exclude_a_feature`: with over 1,024 combinations in one file, each condition and the window exclude columns only separately. A partition of release 0.4.0 excludes none, except a column that it was read without.

@@ -102,11 +102,13 @@ def test_pipeline_continues_when_the_holdout_is_the_first_to_have_a_column(
 ):
     script = shutil.copytree(EXAMPLES, tmp_path / "examples") / "pipeline.sh"
     script.write_text(script.read_text().replace("bids", unique_name))
-    run_program(sys.executable, EXAMPLES / "write_logs.py", tmp_path, "3")
+    run_program(sys.executable, EXAMPLES / "write_logs.py", tmp_path, "5")
     paths, backup = sorted(tmp_path.glob("hour-*.tsv")), tmp_path / "model.npz"
     tables = [pandas.read_csv(path, sep="\t") for path in paths]
-    tables[0].drop(columns="country").to_csv(paths[0], sep="\t", index=False)
-    for hour in (0, 1):
+    for hour in 0, 2:  # It also returns after an outage as long as the window.
+        tables[hour] = tables[hour].drop(columns="country")
+        tables[hour].to_csv(paths[hour], sep="\t", index=False)
+    for hour in range(4):
         run_program(script, f"run-{hour}", paths[hour], paths[hour + 1], backup)
         model, holdout = load_model(backup), tables[hour + 1]
         candidates = shared_client.get_job(model.metadata.job).job.candidates

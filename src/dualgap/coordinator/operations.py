@@ -42,6 +42,7 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name, validate_options
+from dualgap.rows.feature_presence import Feature
 from dualgap.runtime.concurrency import Notifier, run_blocking, start_shared_task
 from dualgap.runtime.tasks import TaskCache
 from dualgap.schema.specification import (
@@ -261,6 +262,8 @@ class Operations:
             specification = merge_specifications(
                 (f"dataset {key!r}", datasets[key].specification) for key in options.datasets
             )
+            trained = set[Feature]().union(*map(Dataset.list_present_features, datasets.values()))
+            specification = specification.select_features(trained)
             validate_dataset(name, selected.datasets[name], specification, options.loss)
             intervals = await self._term.read_interval_summaries(datasets.values())
             weight_sum = await run_blocking(compute_weight_sum, options, datasets, intervals)

@@ -218,10 +218,26 @@ def test_earlier_holdout_may_have_a_column_of_zeros(shared_client, unique_name):
         raise KnownIssueError(str(error)) from error
 
 
-@mark_known_issue("untrained-column-gets-colliding-weights")
-def test_holdout_loss_omits_a_column_that_only_unselected_training_rows_have(
+def test_holdout_is_refused_for_a_column_that_only_unselected_training_rows_have(
     shared_client, unique_name
 ):
-    actual, expected = select_penalty(shared_client, unique_name, ~IS_GERMAN, EVERY_ROW)
-    if actual != pytest.approx(expected):
-        raise KnownIssueError(f"holdout_loss={actual}, expected {expected}")
+    with pytest.raises(ConflictError, match=r"features of price; tags.*--feature-columns"):
+        select_penalty(shared_client, unique_name, ~IS_GERMAN, EVERY_ROW)
+
+
+def test_holdout_may_have_an_untrained_column_in_unselected_rows(shared_client, unique_name):
+    actual, expected = select_penalty(shared_client, unique_name, ~IS_GERMAN, ~IS_GERMAN)
+    assert actual == pytest.approx(expected)
+
+
+def test_holdout_is_refused_until_it_omits_a_column_of_expired_rows(shared_client, unique_name):
+    client, name, holdout = shared_client, unique_name, create_table(2, hours=2)
+    for hour, has_values in enumerate([EVERY_ROW, ~EVERY_ROW]):
+        client.import_table(name, create_table(hour, has_values, hour), OPTIONS, window="1h")
+    client.import_table(f"{name}-all", holdout, OPTIONS)
+    with pytest.raises(ConflictError, match="features of price; tags"):
+        client.train_model(name, name, l2=["1/n", "9/n"], validation_dataset=f"{name}-all")
+    client.import_table(f"{name}-user", holdout, replace(OPTIONS, feature_columns=("user",)))
+    version = client.train_model(name, name, l2=["1/n", "9/n"], validation_dataset=f"{name}-user")
+    actual = min(item.holdout_loss for item in client.get_job(version.job).job.candidates)
+    assert actual == pytest.approx(compute_log_loss(client, name, holdout))
