@@ -1,6 +1,7 @@
 # Feature sets: a worker's traffic follows its features
 
 This builds sections 1 and 2 of [exchange-formats.md](exchange-formats.md). The code is `solver/exchange/`, `worker/shard_exchange.py` and `server/model_service.py`.
+[coded-models.md](coded-models.md) supersedes the encoding of the replies, and their times.
 
 ## Problem
 

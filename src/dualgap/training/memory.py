@@ -12,7 +12,7 @@ from dualgap.solver.problem import Problem
 # The leader plans with this fraction of a worker's memory.
 MAX_MEMORY_FRACTION = 0.8
 SERVER_BYTES_PER_COLUMN, WORKER_BYTES_PER_COLUMN = 350, 40
-# At the target size, each of 64 workers has a quarter of a server's columns, in 5 bytes each.
+# At the target size, each of 64 workers has a quarter of a server's columns, in 2 bytes each.
 FEATURE_SET_FRACTION = 0.15
 # A working copy, two compact copies and the encoded changes.
 DUAL_BYTES_PER_ROW = 16
