@@ -6,7 +6,7 @@ import lzma
 import re
 import zipfile
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -77,7 +77,9 @@ def list_partition_states(
     listing = list_files(list(map(parse_location, paths)))
     items = [item for found in listing for item in found.items()]
     states = dict(items)
-    return items if keep_duplicates else [(x, states[x]) for x in select_distinct_files(states)]
+    if keep_duplicates:
+        return items
+    return [(file, states[file]) for file in select_distinct_files(resolve_files(states))]
 
 
 def list_files(
@@ -177,14 +179,24 @@ def _find_files(
     return files
 
 
-def select_distinct_files(files: Iterable[Location]) -> list[Location]:
-    """Return one path to each file, in natural order.
+def resolve_files(files: Iterable[Location]) -> dict[Location, Location]:
+    """Return each file's path without symbolic links. A directory is resolved only once."""
+    resolve_directory = functools.cache(Path.resolve)
+    return {
+        file: resolve_directory(file.parent) / file.name
+        if isinstance(file, Path) and not file.is_symlink()
+        else file.resolve()
+        for file in files
+    }
+
+
+def select_distinct_files(targets: Mapping[Location, Location]) -> list[Location]:
+    """Return one path to each file, in natural order. targets is a result of resolve_files.
 
     A path without links is preferred: a link such as `latest` later leads to another file.
     """
     distinct: dict[Location, Location] = {}
-    for path in files:
-        target = path.resolve()
+    for path, target in targets.items():
         if target not in distinct or _count_links(path) <= _count_links(distinct[target]):
             distinct[target] = path
     return sort_naturally(distinct.values(), str)

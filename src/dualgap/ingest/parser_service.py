@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from dualgap.errors import DualgapError
-from dualgap.files.listing import list_files, require_unmoved, select_distinct_files
+from dualgap.files.listing import list_files, require_unmoved, resolve_files, select_distinct_files
 from dualgap.files.locations import format_location, parse_location
 from dualgap.formats.tables.hashing_kernels import load_hashing_kernels
 from dualgap.ingest.parser_pool import (
@@ -96,7 +96,7 @@ def _compute_replies(request: ParserRequest) -> Iterator[object]:
             locations = [parse_location(os.fsdecode(name)) for name in paths]
             listing = list_files(locations, allow_missing)
             states = {file: state for found in listing for file, state in found.items()}
-            files = select_distinct_files(states)
+            files = select_distinct_files(resolve_files(states))
             yield {os.fsencode(format_location(file)): states[file] for file in files}
         case ListTable(paths, snapshot_id, root):
             directory = parse_location(os.fsdecode(root)) if root else None

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.errors import InvalidInputError, PermissionDeniedError
-from dualgap.files.listing import list_files, require_unmoved, select_distinct_files
+from dualgap.files.listing import list_files, require_unmoved, resolve_files, select_distinct_files
 from dualgap.files.locations import Location, RemotePath, parse_location
 from dualgap.ingest.import_planning import compute_file_key
 from dualgap.ingest.source_files import inspect_file
@@ -49,19 +49,22 @@ def create_listing(directory: Location, names: tuple[str, ...]) -> FileListing:
 
     paths: list[Any] = [locate_path(root, name).resolve() for name in names]
     listing = list_files(paths, allow_missing=True, check_child=require_inside)
+    states = {file: state for found in listing for file, state in found.items()}
+    targets = resolve_files(states)
     named_paths, aliases = {}, defaultdict[Location, set[str]](set)
     for name, path, found in zip(names, paths, listing, strict=True):
         forms = {format_path(path), _normalize_name(directory, name) or format_path(path)}
         named_paths[name] = tuple(sorted(forms))
         for file in found:
-            suffix = file.relative_to(path)
-            aliases[file.resolve()].update(str(PurePosixPath(form, suffix)) for form in forms)
-    states = {file: state for found in listing for file, state in found.items()}
+            if len(forms) > 1 or targets[file] != file:
+                suffix = file.relative_to(path)
+                aliases[targets[file]].update(str(PurePosixPath(form, suffix)) for form in forms)
     files = []
-    for file in select_distinct_files(states):
-        target = file.resolve()
+    for file in select_distinct_files(targets):
+        target = targets[file]
         resolved = format_path(target)
-        inspected = replace(inspect_file(target, resolved), name=format_path(file))
+        inspected = inspect_file(target, resolved)
+        inspected = inspected if target == file else replace(inspected, name=format_path(file))
         if isinstance(file, Path):  # An object's fingerprint is that of its listed state.
             require_unmoved(file, states[file])
         files.append(ListedFile(inspected, resolved, tuple(sorted(aliases[target] - {resolved}))))

@@ -139,8 +139,12 @@ def has_values(cells: Any, name: str) -> bool:
     scalars = list_scalars(cells, name)[1]
     if scalars.null_count == len(scalars):
         return False
+    if pa.types.is_integer(scalars.type):
+        return True
     if scalars.type not in TEXT_TYPES:
         return bool(scalars.is_null(nan_is_null=True).false_count)
+    if bytes(scalars[0].as_buffer() or b"") not in (b"", NULL_TEXT.encode()):
+        return True
     missing = pa.array([None, "", NULL_TEXT], scalars.type)
     return bool(pc.is_in(scalars, missing).false_count)
 
@@ -211,6 +215,8 @@ def list_map_paths(
 
 def _get_inner_type(cell_type: Any) -> Any:
     """Return the type that a list, a map or an encoding stores, and otherwise None."""
+    if type(cell_type) is pa.DataType:  # Most columns have no parameters.
+        return None
     attributes = "storage_type", "item_type", "value_type"
     return next((getattr(cell_type, name) for name in attributes if hasattr(cell_type, name)), None)
 
