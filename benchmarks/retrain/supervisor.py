@@ -103,16 +103,17 @@ class Supervisor:
         return {"name": self._name, "cpu_seconds": cpu_seconds, "memory_bytes": byte_count}
 
     def _log_counters(self, usage: dict[str, object]) -> None:
-        cpu, network = psutil.cpu_times(), psutil.net_io_counters(pernic=True)
+        cores, network = os.sched_getaffinity(0), psutil.net_io_counters(pernic=True)
+        times = [item for core, item in enumerate(psutil.cpu_times(percpu=True)) if core in cores]
         network = {name: item for name, item in network.items() if name != "lo"} or network
         # A tunnel's bytes also pass a physical interface.
         link = max(network.values(), key=lambda item: item.bytes_sent + item.bytes_recv)
         disk = max(psutil.disk_io_counters(perdisk=True).values(), key=lambda item: item.busy_time)
         counters = {
             "state": self._state,
-            "cores": len(os.sched_getaffinity(0)),
+            "cores": len(cores),
             "cpu_seconds": f"{usage['cpu_seconds']:.2f}",
-            "machine_seconds": f"{sum(cpu) - cpu.idle - cpu.iowait:.2f}",
+            "machine_seconds": f"{sum(sum(cpu) - cpu.idle - cpu.iowait for cpu in times):.2f}",
             "disk_seconds": disk.busy_time / 1000,
             "sent_megabytes": link.bytes_sent // 10**6,
             "received_megabytes": link.bytes_recv // 10**6,
