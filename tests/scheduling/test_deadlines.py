@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from dualgap.membership.heartbeats import TaskProgress
 from dualgap.scheduling.deadlines import AttemptTimes
+from dualgap.scheduling.progress import StageSeconds
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.parameters import StepKind
 from dualgap.training.attempt import Attempt, Task
@@ -91,9 +92,45 @@ def test_worker_with_more_rows_gets_more_time():
     ],
 )
 def test_forecast_follows_the_recent_speed(seconds, fraction, row_seconds, expected):
-    times = create_times([10.0] * 7, 64)
+    times = create_times([10.0] * 56, 64)
     record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, seconds, fraction, row_seconds), 10.0)
     assert times.forecast_owners(10.0) == {"63": pytest.approx(expected, abs=0.01)}
+
+
+def test_owners_that_wait_for_the_servers_together_are_not_slow():
+    times = create_times([10.0] * 7, 64)
+    for index in range(7, 64):
+        record_heartbeats(times, str(index), TaskProgress(ATTEMPT_ID, (10.0,)), 10.0)
+    assert set(times.forecast_owners(10.0).values()) == {18.0}
+    for index in range(7, 63):
+        record_heartbeats(times, str(index), TaskProgress(ATTEMPT_ID, (12.0, 0.5)), 12.5)
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (12.5,)), 12.5)
+    assert times.forecast_owners(12.5)["63"] < 24
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (18.0,)), 18.0)
+    assert times.forecast_owners(18.0)["63"] > 50
+
+
+def test_slow_worker_with_a_small_share_is_no_early_helper():
+    times = create_times([10.0] * 43, 64, last_weight=0.1)
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (2.0, 3.0), 1.0, 3.0), 5.0)
+    free_times = times.compute_free_times(map(str, [63, *range(43)]), {}, 10.0)
+    assert "63" not in times.plan_backups(1.0, 1.0, free_times).worker_ids
+
+
+def test_earlier_races_raise_the_threshold_of_the_next():
+    times, free_times = create_times([10.0] * 43, 64), dict.fromkeys(map(str, range(43)), 10.0)
+    end_time = times.plan_backups(1.0, 1.0, free_times).end_time
+    for index in range(4):
+        times.record_start(times._attempt.add_task(Task("0", str(60 + index), ())), 10.0, 1.0)
+    assert times.plan_backups(1.0, 1.0, free_times).end_time == pytest.approx(end_time + 30 / 16)
+
+
+def test_own_backup_task_does_not_lower_the_measured_speed():
+    times, stages = create_times([], 64), StageSeconds(2.0, 9.0, 1.0)
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (2.0, 3.0), 0.5, 7.0), 5.0)
+    assert times.remove_contention("63", stages) == stages
+    times.record_start(times._attempt.add_task(Task("63", "62", ())), 5.0, 1 / 16)
+    assert times.remove_contention("63", stages) == (2.0, 6.0, 1.0)
 
 
 def test_single_slow_heartbeat_makes_nobody_late():

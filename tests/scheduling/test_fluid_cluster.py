@@ -4,7 +4,13 @@ import statistics
 
 import pytest
 
-from tests.scheduling.fluid_cluster import PASS, SHORT_PASS, STATISTICS, measure_attempts
+from tests.scheduling.fluid_cluster import (
+    PASS,
+    SHORT_PASS,
+    STATISTICS,
+    create_small_worker_costs,
+    measure_attempts,
+)
 
 
 @pytest.mark.parametrize("costs", [SHORT_PASS, PASS])
@@ -23,6 +29,12 @@ def test_attempt_does_not_wait_for_workers_that_are_six_times_slower(costs, max_
 def test_backup_tasks_that_stall_their_workers_start_no_cascade(costs):
     _, work = measure_attempts(costs, 3, stall=3.0)
     assert max(work) < 0.5
+
+
+def test_congested_servers_start_no_cascade():
+    costs = create_small_worker_costs(128, pull_seconds=12, link_sigma=1.0)
+    times, work = measure_attempts(costs, 3, worker_count=128, slow_count=1)
+    assert max(times) * sum(costs.owner) < 40 and statistics.mean(work) < 0.25
 
 
 @pytest.mark.parametrize(("costs", "max_work"), [(SHORT_PASS, 1.25), (PASS, 1.0)])

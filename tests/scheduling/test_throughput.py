@@ -69,6 +69,14 @@ def test_speed_follows_the_recent_long_attempts_between_jobs(slowdowns, expected
     assert not throughput.adopt_recent_speeds()
 
 
+def test_wait_for_the_servers_hides_no_slow_machine():
+    throughput, times = Throughput(), dict.fromkeys(NORMAL, AttemptTime(30.0, 4.0))
+    for _ in range(4):
+        throughput.record_attempt(times | {"a": AttemptTime(30.0, 8.0)}, 100.0, 2.8)
+    assert throughput.adopt_recent_speeds()
+    assert throughput.get_speed("a") == pytest.approx(0.5, rel=0.01)
+
+
 def test_recovered_worker_regains_its_speed_between_jobs():
     throughput, normal = Throughput(), AttemptTime(0.0, 3.0)
     throughput.set_speed("a", 0.6)

@@ -112,8 +112,12 @@ class AttemptTimes:
         self._backup_seconds: list[float] = []
         self._backup_ends = defaultdict[str, list[_BackupEnd]](list)  # By owner.
         self._backup_end_times: dict[str, float] = {}  # The last one of each worker.
-        self._reported_stages: list[StageSeconds] = []
-        self._running_stages: dict[str, StageSeconds] = {}
+        # Those of each measured owner for the median work, from its report or else its progress.
+        self._stages: dict[str, StageSeconds] = {}
+        self._preparation_seconds: dict[str, float] = {}  # Of the owners that have started rows.
+        # The time for all rows of each owner with a backup task, at its speed before that task.
+        self._unshared_row_seconds: dict[str, float] = {}
+        self._raced_work = 0.0
         self._typical: StageSeconds | None = None
         # The last two heartbeats of each owner, and their times.
         self._progress: dict[str, list[tuple[TaskProgress, float]]] = {}
@@ -137,21 +141,29 @@ class AttemptTimes:
 
     def record_start(self, task_id: str, time: float, work: float) -> None:
         self._start_times[task_id], self._backup_work[task_id] = time, work
-        worker_id = self._attempt.tasks[task_id].worker_id
-        if not (self._added_work[worker_id] or worker_id in self._attempt.pending_tasks):
+        (worker_id, owner_id, *_), pending = (
+            self._attempt.tasks[task_id],
+            self._attempt.pending_tasks,
+        )
+        self._raced_work += work * (owner_id in pending)
+        if not (self._added_work[worker_id] or worker_id in pending):
             self._undisturbed_ids.add(task_id)
+        elif not self._added_work[worker_id] and worker_id in self._stages:
+            progress = self._progress[worker_id][-1][0]
+            self._unshared_row_seconds[worker_id] = progress.seconds[1] / progress.fraction
         self._added_work[worker_id] += BACKUP_COST * work
 
     def record_progress(self, owner_id: str, progress: TaskProgress, time: float) -> None:
         if not (last := self._progress.get(owner_id, [])[-1:]) or last[0][0] is not progress:
             self._progress[owner_id] = [*last, (progress, time)]
+            if len(progress.seconds) > 1:
+                self._preparation_seconds[owner_id] = progress.seconds[0]
             is_measured = progress.fraction >= MIN_TYPICAL_PROGRESS or (
                 progress.row_seconds and progress.seconds[1] >= MIN_TYPICAL_SECONDS
             )
-            if is_measured and (work := self._work[owner_id]) >= MIN_TYPICAL_WORK:
+            if is_measured:
                 stages = StageSeconds(progress.seconds[0], progress.row_seconds, 0.0)
-                self._running_stages[owner_id] = stages.multiply_seconds(1 / work)
-                self._typical = None
+                self._record_stages(owner_id, stages)
 
     def record_report(self, task_id: str, time: float) -> None:
         if (result := self._attempt.reports.get(task_id)) is None:
@@ -165,9 +177,7 @@ class AttemptTimes:
         else:
             stages = split_stages(result)
             self._owner_seconds.append(max(time, sum(stages)))
-            if (work := self._work[task_id]) >= MIN_TYPICAL_WORK:
-                self._reported_stages.append(stages.multiply_seconds(1 / work))
-                self._typical = None
+            self._record_stages(task_id, stages)
         self._last_report_time = time
 
     def record_missing_owners(self, worker_count: int) -> None:
@@ -221,13 +231,13 @@ class AttemptTimes:
         def estimate_end_time(key: str, progress: TaskProgress, progress_time: float) -> float:
             assert typical is not None
             contention = BACKUP_CONTENTION if key in busy_ids else 1.0
-            stages = estimate_stages(
-                progress, typical.multiply_seconds(self._work[key]), contention
-            )
+            expected = typical.multiply_seconds(self._work[key])
+            stages = estimate_stages(progress, expected, contention, waiting_seconds)
             return max(time, progress_time + sum(stages) - sum(progress.seconds))
 
         if time <= 2 * self._obstruction_time or not (typical := self._get_typical_stages()):
             return {}
+        waiting_seconds = self._compute_waiting_seconds()
         tasks, recent_time = self._attempt.pending_tasks.items(), (1 - RECENT_FRACTION) * time
         busy_ids = {task.worker_id for key, task in tasks if key in self._backup_work}
         busy_ids.update(key for key, end in self._backup_end_times.items() if end > recent_time)
@@ -236,6 +246,11 @@ class AttemptTimes:
             for key, samples in self._progress.items()
             if len(samples) == 2 and key in self._attempt.pending_tasks
         }
+
+    def remove_contention(self, owner_id: str, stages: StageSeconds) -> StageSeconds:
+        """Return the stages without the delay of the owner's rows by its own backup tasks."""
+        seconds = self._unshared_row_seconds.get(owner_id, math.inf)
+        return stages._replace(rows=min(stages.rows, seconds))
 
     def estimate_unreported_stages(self) -> dict[str, StageSeconds]:
         """Return them for the owners without a report that were last seen at rows or shards."""
@@ -269,13 +284,20 @@ class AttemptTimes:
     def compute_free_times(
         self, worker_ids: Iterable[str], forecast: Mapping[str, float], time: float
     ) -> dict[str, float]:
-        """Return when each worker is expected to have finished its tasks."""
+        """Return when each worker is expected to have finished its tasks.
+
+        A slow one, whose small share may end early, is free later by its delay in a backup task.
+        """
         free_times = {key: forecast.get(key, time) for key in worker_ids}
         fixed, cost = self._estimate_backup_seconds()
         for task_id, task in self._attempt.pending_tasks.items():
             if task.worker_id in free_times and task_id in self._backup_work:
-                free_times[task.worker_id] += fixed + cost * self._backup_work[task_id]
-        return free_times
+                seconds = fixed + cost * self._backup_work[task_id]
+                free_times[task.worker_id] += seconds * self._get_slowdown(task.worker_id)
+        seconds = fixed + cost / min(MAX_BACKUP_WORKER_COUNT, max(1, len(free_times)))
+        return {
+            key: item + (self._get_slowdown(key) - 1) * seconds for key, item in free_times.items()
+        }
 
     def plan_backups(
         self, work: float, fraction: float, free_times: Mapping[str, float], failed_count: int = 1
@@ -305,6 +327,9 @@ class AttemptTimes:
         has_quorum = len(self._owner_seconds) >= count_quorum(len(self._work))
         early_gain = max(MIN_EARLY_GAIN * median, min(median, MIN_EARLY_GAIN_SECONDS))
         gain = MIN_GAIN * median if has_quorum else early_gain
+        # Earlier races raise it by their extra work. A fixed budget would instead leave the attempt
+        # waiting for a worker that becomes slow later (journal/backup-budget.md).
+        gain += median * BACKUP_COST * self._raced_work / self._owner_count
         return BackupPlan(worker_ids, task_count, end_time + gain + NOISE_SECONDS)
 
     def get_failure_wait_seconds(self) -> float:
@@ -364,15 +389,37 @@ class AttemptTimes:
         work = max(1.0, self._work[owner_id]) + self._added_work[owner_id]
         return work * (1 + self.job_counts[owner_id])
 
+    def _record_stages(self, owner_id: str, stages: StageSeconds) -> None:
+        self._preparation_seconds[owner_id] = stages.preparation
+        stages = self.remove_contention(owner_id, stages)
+        self._stages[owner_id] = stages.multiply_seconds(1 / max(1e-6, self._work[owner_id]))
+        self._typical = None
+
+    def _compute_waiting_seconds(self) -> float:
+        """Return the time until which more owners were preparing than can be raced at once.
+
+        So many wait for the servers, which their backup tasks would need too.
+        """
+        attempt, seconds = self._attempt, self._preparation_seconds
+        owner_ids = attempt.groups.keys() & attempt.pending_tasks | seconds.keys()
+        ordered = sorted((seconds.get(key, math.inf) for key in owner_ids), reverse=True)
+        return max(ordered[self._race_limit :], default=0.0)
+
+    def _get_slowdown(self, worker_id: str) -> float:
+        typical, stages = self._get_typical_stages(), self._stages.get(worker_id)
+        return max(1.0, stages.rows / (typical.rows + NOISE_SECONDS)) if typical and stages else 1.0
+
     def _get_typical_stages(self) -> StageSeconds | None:
-        """Before enough reports, use the progress once most owners are far enough."""
-        stages = self._reported_stages
-        if not stages or len(stages) < MIN_REPORTED_FRACTION * len(self._work):
-            stages = list(self._running_stages.values())
-            if 2 * len(stages) <= len(self._work):
-                return None
+        """It needs enough reports, or the progress of most owners. The first reports alone would
+        describe only the fastest owners."""
         if self._typical is None:
-            self._typical = StageSeconds(*map(statistics.median, zip(*stages, strict=True)))
+            items, work = self._stages.items(), self._work
+            stages = {key: item for key, item in items if work[key] >= MIN_TYPICAL_WORK}
+            sending = [item.sending for key, item in stages.items() if key in self._attempt.reports]
+            count = len(self._work)
+            if 2 * len(stages) > count or len(sending) >= max(1, MIN_REPORTED_FRACTION * count):
+                preparation, rows, _ = map(statistics.median, zip(*stages.values(), strict=True))
+                self._typical = StageSeconds(preparation, rows, statistics.median(sending or [0]))
         return self._typical
 
     def _estimate_backup_seconds(self) -> tuple[float, float]:

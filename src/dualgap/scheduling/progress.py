@@ -33,12 +33,16 @@ def split_stages(result: WorkerResult) -> StageSeconds:
 
 
 def estimate_stages(
-    progress: TaskProgress, typical: StageSeconds, contention: float = 1.0
+    progress: TaskProgress,
+    typical: StageSeconds,
+    contention: float = 1.0,
+    waiting_seconds: float = 0.0,
 ) -> StageSeconds:
     """A worker keeps the speed of its recent rows or shards. The rest of a stage without progress
      follows from the time by which it is overdue.
 
     A slowdown by up to the factor contention is due to other tasks, and is assumed to end.
+    A preparation is not overdue before waiting_seconds.
     """
 
     def estimate_total(seconds: float, expected: float, limit: float) -> float:
@@ -50,12 +54,13 @@ def estimate_stages(
     sending = typical.sending * slowdown
     match progress.seconds:
         case [preparation]:
+            expected = max(typical.preparation, min(preparation, waiting_seconds))
             total = estimate_total(
-                preparation, typical.preparation, typical.preparation * contention
+                preparation, expected, max(expected, typical.preparation * contention)
             )
             # A delay that is short in comparison with the task says little about the speed.
-            reference = typical.preparation + PREPARATION_NOISE * sum(typical) + 1e-6
-            slowdown = min(MAX_SLOWDOWN, 1 + (total - typical.preparation) / reference / contention)
+            reference = expected + PREPARATION_NOISE * sum(typical) + 1e-6
+            slowdown = min(MAX_SLOWDOWN, 1 + (total - expected) / reference / contention)
             return typical.multiply_seconds(slowdown)._replace(preparation=total)
         case [preparation, rows] if row_seconds:
             return StageSeconds(preparation, rows + (1 - progress.fraction) * row_seconds, sending)

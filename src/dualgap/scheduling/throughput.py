@@ -92,12 +92,15 @@ class Throughput:
             for key, time in times.items()
         }
         median = statistics.median_low(seconds.values())
+        row_seconds = NOISE_SECONDS + statistics.median_low(
+            shares[key] * time.row_seconds for key, time in times.items()
+        )
         for worker_id, time in times.items():
             share, delay = shares[worker_id], seconds[worker_id] - median
             if pass_seconds >= LONG_PASS_SECONDS:
-                # With many features, the fixed time also falls with the share.
+                # The fixed time is mostly a wait for the servers, which would hide a difference.
                 recent = self._recent_speeds.setdefault(worker_id, deque(maxlen=RECENT_COUNT))
-                recent.append(share * median / seconds[worker_id])
+                recent.append(row_seconds / (time.row_seconds + NOISE_SECONDS))
             speed = (median - time.fixed_seconds) / (time.row_seconds + NOISE_SECONDS)
             speed = min(MAX_SHARE, speed)
             if delay > TOLERANCE * median:

@@ -233,7 +233,8 @@ class WorkerPool:
             share = max(1e-6, share_sum * self._attempt_fractions.get(key, 1.0))
             selected_ids, groups = attempt.selected_ids.get(key), attempt.groups[key]
             if not selected_ids or len(selected_ids) == sum(len(part.block_ids) for part in groups):
-                times[key] = AttemptTime(item.preparation + item.sending, item.rows / share)
+                rows = attempt_times.remove_contention(key, item).rows
+                times[key] = AttemptTime(item.preparation + item.sending, rows / share)
         # The times of a few blocks give no speed, but backup tasks show which owner was late.
         has_speeds, missed_ids = len(times) >= quorum, attempt.groups.keys() - stages
         if not has_speeds:
