@@ -11,6 +11,7 @@ from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import Notifier, gather_results, run_blocking, start_shared_task
 from dualgap.runtime.tasks import TaskCache
 from dualgap.server.model_service import ModelService
+from dualgap.server.part_writer import PartWriter
 from dualgap.server.staged_updates import StagedUpdates
 from dualgap.solver.exchange.model_source import HostedState, ModelSource, host_state
 from dualgap.solver.exchange.selections import ModelSelection
@@ -64,6 +65,7 @@ class ShardHost:
         self._attempt_id: AttemptId = (0, 0)
         self._base_reference: ShardReference | None = None
         self._staged: StagedUpdates | None = None
+        self._writer = PartWriter(blobs)
         self._stored: asyncio.Task[StoredShard] | None = None
         # The attempt's model, once it has its step.
         self._next_source: ModelSource | None = None
@@ -100,12 +102,16 @@ class ShardHost:
 
     async def sum_updates(self, request: SumUpdates) -> ShardSums:
         await self._open_attempt(request.attempt_id, request.shard)
-        return await self._get_staged(request.attempt_id).close_attempt(request)
+        staged, writer = self._get_staged(request.attempt_id), self._writer
+        sums = await staged.close_attempt(request)
+        if staged.reduction and staged.base.state.summary is None:
+            writer.start_columns(staged.reduction.result()[1], request)
+        return sums
 
     async def apply_step(self, request: ApplyStep) -> StoredShard:
         if self._stored is None or request.attempt_id != self._attempt_id:
             staged = self._get_staged(request.attempt_id)
-            self._stored = start_shared_task(self._store_next_state(request, staged))
+            self._stored = start_shared_task(self._store_next_state(request, staged, self._writer))
         return await asyncio.shield(self._stored)
 
     async def _open_attempt(
@@ -117,6 +123,7 @@ class ShardHost:
             if attempt_id > self._attempt_id:
                 self._attempt_id, self._stored = attempt_id, None
                 self._staged = StagedUpdates(base, self._context.thread_count)
+                self._writer = PartWriter(self._blobs)
                 self._states = TaskCache(2)  # Releases the previous base.
                 self._states.put_result(shard, base)
                 self._base_reference = shard
@@ -136,7 +143,9 @@ class ShardHost:
             raise UnavailableError(f"shard {self._shard_index} has no updates of {attempt_id=}")
         return self._staged
 
-    async def _store_next_state(self, request: ApplyStep, staged: StagedUpdates) -> StoredShard:
+    async def _store_next_state(
+        self, request: ApplyStep, staged: StagedUpdates, writer: PartWriter
+    ) -> StoredShard:
         if staged.reduction is None:
             raise UnavailableError(f"shard {self._shard_index} restarted during the attempt")
         (_, transition), arguments = (
@@ -148,15 +157,15 @@ class ShardHost:
             state = transition.apply_step(*arguments)
             return tuple(map(compute_digest, state.parts)), host_state(state, staged.base)
 
+        await writer.wait_for_encoding()
         parts, hosted = await run_blocking(compute_state)
         state = hosted.state
         if staged is self._staged:
             self._publish_model(hosted.source, has_step=True)
         start_time = self._context.get_monotonic_time()
         await gather_results(
-            self._blobs.put_blob(content, request.write_sequence, request.timeout)
+            writer.write_part(digest, content, request)
             for digest, content in zip(parts, state.parts, strict=True)
-            if digest not in request.shard.parts
         )
         write_seconds = self._context.get_monotonic_time() - start_time
         reference = replace(request.shard, parts=parts, is_initial=False)

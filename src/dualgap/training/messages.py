@@ -293,12 +293,15 @@ class PullModel(Request[ModelSelection | None], frozen=True, array_like=True):
 class SumUpdates(Request[ShardSums], frozen=True):
     """Leader to server: close the attempt, and sum exactly the updates of task_ids.
 
-    frequent_features has the shard's part of SolverState.frequent_features.
+    frequent_features has the shard's part of SolverState.frequent_features. write_sequence and
+    timeout are those of the ApplyStep that follows.
     """
 
     attempt_id: AttemptId
     shard: ShardReference
     task_ids: tuple[str, ...]
+    write_sequence: int
+    timeout: float
     proximal: ProximalParameters
     absent_fraction: float = msgspec.field(name="absent_share")
     pending: PendingSlopes | None = None

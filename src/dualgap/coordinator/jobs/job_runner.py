@@ -311,6 +311,7 @@ class JobRunner:
         reports = [result.report for result in results]
         absent_fraction = compute_absent_fraction(self._problem, parameters, reports)
         slopes = self._feedback.add_reports(attempt)
+        timeout = self._timing.get_transfer_timeout()
 
         def select_features(state: SolverState, shard: ShardReference) -> bytes:
             layout = self._problem.layout
@@ -322,6 +323,8 @@ class JobRunner:
                 attempt_id,
                 shard,
                 included,
+                attempt.request.write_sequence,
+                timeout,
                 parameters.proximal,
                 absent_fraction,
                 slopes,
@@ -340,7 +343,6 @@ class JobRunner:
             self._feedback.newton,
         )
         timer.end_phase("sum")
-        timeout = self._timing.get_transfer_timeout()
         stored = await self._shards.call_shards(
             attempt,
             lambda shard: ApplyStep(

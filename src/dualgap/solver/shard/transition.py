@@ -6,7 +6,7 @@ import numpy as np
 
 from dualgap.runtime.caching import cache_property
 from dualgap.solver.certificate.bounds import summarize_columns
-from dualgap.solver.kernels.arrays import Flags, Floats, Integers
+from dualgap.solver.kernels.arrays import Buffer, Flags, Floats, Integers
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.limb_tables import LimbTable, find_ranks
 from dualgap.solver.method.anchor import ANCHOR_ROW_COUNT
@@ -98,11 +98,14 @@ class ShardTransition:
         ranks, _ = self._find_ranks(frequent_features)
         terms = create_slope_terms(frequent_features, columns, model, ranks)
         state = ShardState(base.index, sums, columns, model, weights, anchor, summary, (), terms)
-        if base.summary is not None and has_this_format(base.parts):
-            columns_part = base.parts[COLUMNS_PART]
-        else:
-            columns_part = encode_columns_part(sums, columns)
-        return encode_shard_state(state, columns_part, step.anchor_resolution)
+        return encode_shard_state(state, self.columns_part, step.anchor_resolution)
+
+    @cache_property
+    def columns_part(self) -> Buffer:
+        """That of the next state, which does not depend on the step."""
+        if self._base.summary is not None and has_this_format(self._base.parts):
+            return self._base.parts[COLUMNS_PART]
+        return encode_columns_part(self._sums, self._columns)
 
     @cache_property
     def _inputs(self) -> StepColumns:
