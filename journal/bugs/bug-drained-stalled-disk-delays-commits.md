@@ -19,4 +19,9 @@ waits 15 s for it. That is unchanged, because varying the source is what lets a 
 **Open.** Both delays. `test_unreplicated_commit_does_not_wait_for_a_stalled_disk` and `test_drain_does_not_wait_for_a_source_with_a_stalled_disk`
 are expected to fail. No fix was tried: the leader cannot tell a stalled server from a nearly full one, whose marks and reads succeed and may be needed.
 
-**Closed for SQLite** by [one durability protocol](../one-durability-protocol.md). The delay of repair passes remains.
+**Closed for SQLite** by [one durability protocol](../one-durability-protocol.md).
+
+**Closed for repair passes.** A copy now has two sources: a writable holder and, if that fails, an unwritable one. The leader thus need not tell a stalled server from a full one, and a repair still passes a broken link.
+A server with a stalled write also answers a deletion without waiting for its compaction, which had delayed each pass with garbage by the same 15 s. The test above passes, as do
+`test_unwritable_source_is_used_if_the_target_reaches_no_other` and `test_collection_does_not_wait_for_a_stalled_disk`. A pass can still wait during the 30 s until a write counts as stalled, and for a blob that has no writable holder.
+The cost is that a full server no longer shares the reads of a repair.

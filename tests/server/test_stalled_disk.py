@@ -11,10 +11,9 @@ from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from dualgap.runtime.concurrency import get_loop_time, run_disk_operation
 from dualgap.storage import pack_store
-from dualgap.storage.blob_messages import CheckDisk
+from dualgap.storage.blob_messages import CheckDisk, ReplicateBlobs
 from dualgap.storage.maintenance import maintain_blobs
 from tests.consensus.cluster_operator import Operator
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.metadata import MetadataClient
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
 from tests.storage.support import DIGESTS, put_contents
@@ -163,7 +162,6 @@ def test_unreplicated_cluster_elects_a_leader_beside_a_stalled_disk(stalled_loop
     operator.run_steps(restart_leader)
 
 
-@mark_known_issue("drained-stalled-disk-delays-commits")
 @use_virtual_time
 async def test_drain_does_not_wait_for_a_source_with_a_stalled_disk(monkeypatch):
     cluster, read_extents = MemoryCluster(3), pack_store.PackStore.read_extents
@@ -178,9 +176,41 @@ async def test_drain_does_not_wait_for_a_source_with_a_stalled_disk(monkeypatch)
 
     monkeypatch.setattr(pack_store.PackStore, "read_extents", read_after_stall)
     report = await maintain_blobs(client, DIGESTS, 2)
-    assert report.missing_count == 0
-    if report.under_replicated_count:
-        raise KnownIssueError("a pass copies from s0, although two other servers have each blob")
+    assert report.missing_count == report.under_replicated_count == 0
+
+
+@use_virtual_time
+async def test_unwritable_source_is_used_if_the_target_reaches_no_other():
+    async def deliver_request(address, request):
+        if isinstance(request, ReplicateBlobs) and request.source_address != "s0":
+            raise UnavailableError(f"cannot connect to {request.source_address}")
+        return await MemoryCluster.deliver_request(cluster, address, request)
+
+    cluster = MemoryCluster(3)
+    client = cluster.create_client()
+    await put_contents(client)
+    cluster.start_server("s3", MemoryDisk())
+    cluster.update_server("s0", is_writable=False, is_draining=True)
+    cluster.deliver_request = deliver_request
+    assert (await maintain_blobs(client, DIGESTS, 2)).under_replicated_count == 0
+
+
+@use_virtual_time
+async def test_collection_does_not_wait_for_a_stalled_disk(monkeypatch):
+    cluster, reclaim_space = MemoryCluster(3), pack_store.PackStore.reclaim_space
+    client = cluster.create_client()
+    await put_contents(client)
+
+    def is_stalled(store):
+        return store._disk is cluster.disks["s0"]
+
+    async def reclaim_after_stall(store, **options):
+        await asyncio.sleep(600.0 * is_stalled(store))
+        await reclaim_space(store, **options)
+
+    monkeypatch.setattr(pack_store.PackStore, "has_stalled_write", property(is_stalled))
+    monkeypatch.setattr(pack_store.PackStore, "reclaim_space", reclaim_after_stall)
+    assert await measure_duration(maintain_blobs(client, (), 2)) < 1.0
 
 
 def test_change_on_a_slow_store_disk_ends_within_the_default_retry_timeout(monkeypatch):

@@ -351,8 +351,9 @@ class BlobService:
             ):
                 self._store.remove_blob(digest)
                 deleted_count += 1
-        with _log_disk_error("compaction_failed"):
-            await self._store.reclaim_space()
+        if not self._store.has_stalled_write:  # The leader's whole pass would wait for the disk.
+            with _log_disk_error("compaction_failed"):
+                await self._store.reclaim_space()
         return deleted_count
 
     async def _replicate_blobs(self, request: ReplicateBlobs) -> list[Digest]:

@@ -18,6 +18,7 @@ import asyncio
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Sequence
+from itertools import filterfalse
 from typing import NamedTuple
 
 import msgspec
@@ -79,9 +80,12 @@ class _Replicas(msgspec.Struct, gc=False):
 
 
 class _CopyGroup(NamedTuple):
-    """Copies to one target that can share a request. A full target accepts only rewrites."""
+    """Copies to one target that can share a request. A full target accepts only rewrites.
 
-    source: str
+    sources are tried in order.
+    """
+
+    sources: tuple[str, ...]
     is_rewrite: bool
     write_sequence: int
 
@@ -128,6 +132,9 @@ class _MaintenancePass:
         self._servers: dict[str, ServerInfo] = {}  # Those that answered and are not draining.
         self._replicas: dict[Digest, _Replicas] = {}
         self._writable_zones: set[str] = set()
+        self._unwritable = {
+            item.address for item in blobs.server_set.servers if not item.is_writable
+        }
         self._has_all_listings = True
         self._unreadable: dict[Digest, list[str]] = {}  # The addresses of such copies.
         self._unsynced: dict[Digest, list[str]] = {}  # Also in _unreadable and _replicas.
@@ -291,34 +298,40 @@ class _MaintenancePass:
         sizes = self._copy_sizes
         if any(sizes[target.address] >= MAX_COPY_SIZE_PER_SERVER for target in targets):
             return
-        # The source varies between passes, so that one broken link cannot block a repair.
-        sources = sorted(replicas.write_sequences)
-        source = sources[xxh3_64_intdigest(f"{digest}{self._start_time}".encode()) % len(sources)]
+        # The sources vary between passes, so that one broken link cannot block a repair. The disk
+        # of an unwritable server may hang, so it is only the second choice.
+        holders = replicas.write_sequences.keys()
+        seed = xxh3_64_intdigest(f"{digest}{self._start_time}".encode())
+        classes = sorted(holders - self._unwritable), sorted(holders & self._unwritable)
+        sources = tuple(addresses[seed % len(addresses)] for addresses in classes if addresses)
         # An import protects exactly its own write sequence, so a higher one would expire earlier.
         write_sequence = self._find_protected_write_sequence(digest) or self._gc_watermark
         for target in targets:
             sizes[target.address] += replicas.length
-            group = _CopyGroup(source, target.address in replicas.write_sequences, write_sequence)
+            group = _CopyGroup(sources, target.address in replicas.write_sequences, write_sequence)
             ranges = self._copies.setdefault(target.address, {}).setdefault(group, [])
             ranges.append(BlobRange(digest, 0, replicas.length, digest))
 
     async def _copy_blobs(self, target: str) -> None:
         failed_sources: set[str] = set()
-        groups = self._copies[target]
+        groups, failure_count = self._copies[target], 0
 
         async def copy_group(group: _CopyGroup) -> None:
+            nonlocal failure_count
             for batch in split_into_batches(groups[group]):
-                # Failures with two sources indicate a faulty target.
-                if group.source in failed_sources or len(failed_sources) > 1:
-                    return
-                request = ReplicateBlobs(
-                    [item.blob for item in batch], group.source, group.write_sequence
-                )
-                stored = await self._call_server(target, request, UPDATE_TIMEOUT)
-                if stored is None:
-                    failed_sources.add(group.source)
-                for digest in stored or ():
-                    self._confirm_replica(digest, target)
+                if failure_count > 1 and len(failed_sources) > 1:
+                    return  # Consecutive failures with two sources indicate a faulty target.
+                for source in filterfalse(failed_sources.__contains__, group.sources):
+                    digests = [item.blob for item in batch]
+                    request = ReplicateBlobs(digests, source, group.write_sequence)
+                    stored = await self._call_server(target, request, UPDATE_TIMEOUT)
+                    if stored is not None:
+                        failure_count = 0
+                        for digest in stored:
+                            self._confirm_replica(digest, target)
+                        break
+                    failed_sources.add(source)
+                    failure_count += 1
 
         for is_rewrite in True, False:
             selected = [group for group in groups if group.is_rewrite == is_rewrite]
