@@ -7,6 +7,7 @@ its own chain, with a snapshot of that block alone.
 
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
+from functools import partial
 from itertools import accumulate, chain, groupby, pairwise
 from types import MappingProxyType
 from typing import NamedTuple
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.codecs import decode_integers, encode_ranges
 from dualgap.solver.kernels.threads import ONE_THREAD, Threads
-from dualgap.solver.local.compact_duals import AnyDuals, DualRange, concatenate_duals
+from dualgap.solver.local.compact_duals import AnyDuals, concatenate_duals
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Buffer, Digest, compute_digest
@@ -107,60 +108,93 @@ def encode_duals(duals: DualArray, parent: DualParent, threads: Threads) -> tupl
     return content, BlobRange(compute_digest(content), offsets[-1], len(index_content), digest)
 
 
+class _ChunkRuns(NamedTuple):
+    """Each run has a start in the chunk, a start in the duals of a group, and a row count."""
+
+    chunk: DualChunk
+    runs: list[list[int]]
+
+
 async def read_duals(
     blobs: BlobClient,
     groups: Sequence[DualGroup],
     blocks: Mapping[int, Block] | Sequence[Block],
     timeout: float,
-    initial: Mapping[int, DualRange] = MappingProxyType({}),
+    initial: Mapping[DualGroup, AnyDuals] = MappingProxyType({}),
     threads: Threads = ONE_THREAD,
-) -> dict[int, Duals]:
-    """Return the duals of each block of groups by block id. blocks is indexed by block id.
+) -> list[DualArray]:
+    """Return the duals of each of groups. blocks is indexed by block id.
 
-    initial has the duals of some blocks before their group's chain, which then omits earlier links.
+    initial has the duals of some groups before their chain, which then omits earlier links.
     """
-    links = []
-    for group in groups:
-        block_ids: dict[int, list[int]] = {}
-        for block_id in group.block_ids:  # A key may be both current and retired.
-            block_ids.setdefault(blocks[block_id].key, []).append(block_id)
-        links += [(block_ids, location) for location in group.chain]
-    indices = await blobs.get_ranges([location for _, location in links], timeout)
-    selected: list[list[tuple[DualChunk, dict[int, list[int]]]]] = []
-    ranges = []
-    for (block_ids, location), index in zip(links, indices, strict=True):
-        chunks = msgspec.msgpack.decode(index, type=DualIndex).chunks
-        chunks = tuple(item for item in chunks if not block_ids.keys().isdisjoint(item.block_keys))
-        selected.append([(chunk, block_ids) for chunk in chunks])
-        ranges += [
-            BlobRange(location.blob, item.offset, item.length, item.digest) for item in chunks
+
+    def create_array(group: DualGroup) -> DualArray:
+        members = [blocks[block_id] for block_id in group.block_ids]
+        starts = [0, *accumulate(block.reference.row_count for block in members)]
+        unset = np.broadcast_to(UNSET_DUAL, starts[-1])
+        return DualArray([block.key for block in members], starts, unset)
+
+    def locate_chunks() -> list[list[_ChunkRuns]]:
+        decode_index = msgspec.msgpack.Decoder(DualIndex).decode
+        return [
+            _find_runs(decode_index(content).chunks, arrays[group_index])
+            for (group_index, _), content in zip(links, indices, strict=True)
         ]
+
+    def add_chunk(target: Duals, item: tuple[_ChunkRuns, Buffer]) -> None:
+        (chunk, runs), values = item[0], decode_integers(item[1])
+        for source, start, count in runs:
+            if chunk.is_snapshot:
+                target[start : start + count] = values[source : source + count]
+            else:
+                target[start : start + count] += values[source : source + count]
+
+    def sum_chunks() -> list[DualArray]:
+        targets: dict[int, Duals] = {}
+        for (index, _), chunks in zip(links, selected, strict=True):
+            if index not in targets:
+                targets[index] = np.zeros(arrays[index].starts[-1], np.int64)
+                if groups[index] in initial:
+                    concatenate_duals([initial[groups[index]]]).copy_values(targets[index])
+            # The chunks of one link have different blocks.
+            items = zip(chunks, payloads, strict=False)
+            threads.map_items(partial(add_chunk, targets[index]), items)
+        return [
+            array._replace(values=targets.get(index, array.values))
+            for index, array in enumerate(arrays)
+        ]
+
+    arrays = list(map(create_array, groups))
+    links = [(index, location) for index, group in enumerate(groups) for location in group.chain]
+    indices = await blobs.get_ranges([location for _, location in links], timeout)
+    selected = locate_chunks()
+    ranges = [
+        BlobRange(location.blob, chunk.offset, chunk.length, chunk.digest)
+        for (_, location), chunks in zip(links, selected, strict=True)
+        for chunk, _ in chunks
+    ]
     payloads = iter(await blobs.get_ranges(ranges, timeout))
-    duals: dict[int, Duals] = {}
-
-    def add_chunk(item: tuple[tuple[DualChunk, dict[int, list[int]]], Buffer]) -> None:
-        (chunk, block_ids), payload = item
-        values, bounds = decode_integers(payload), accumulate(chunk.row_counts, initial=0)
-        for key, (start, stop) in zip(chunk.block_keys, pairwise(bounds), strict=True):
-            for block_id in block_ids.get(key, ()):
-                if chunk.is_snapshot:
-                    duals[block_id][:] = values[start:stop]
-                else:
-                    duals[block_id] += values[start:stop]
-
-    def sum_chunks() -> dict[int, Duals]:
-        for group in groups:
-            for block_id in group.block_ids:
-                count = blocks[block_id].reference.row_count
-                if block_id in initial:
-                    array, start, stop = initial[block_id]
-                    duals[block_id] = np.array(array[start:stop], np.int64)
-                elif group.chain:
-                    duals[block_id] = np.zeros(count, np.int64)
-                else:
-                    duals[block_id] = np.broadcast_to(UNSET_DUAL, count)
-        for chunks in selected:  # Those of one link have different blocks.
-            threads.map_items(add_chunk, zip(chunks, payloads, strict=False))
-        return duals
-
     return await run_blocking(sum_chunks)
+
+
+def _find_runs(chunks: Sequence[DualChunk], array: DualArray) -> list[_ChunkRuns]:
+    """Return the chunks with blocks of array, which may have a key as current and as retired."""
+    keys = np.fromiter(chain.from_iterable(item.block_keys for item in chunks), np.uint64)
+    counts = np.fromiter(chain.from_iterable(item.row_counts for item in chunks), np.int64)
+    order, array_keys = keys.argsort(), np.array(array.keys, np.uint64)
+    sources = order[keys.searchsorted(array_keys, sorter=order).clip(max=len(keys) - 1)]
+    sources = sources[targets := np.flatnonzero(keys[sources] == array_keys)]
+    first_blocks = np.cumsum([0, *(len(item.block_keys) for item in chunks)])
+    chunk_indices = first_blocks.searchsorted(sources, "right") - 1
+    is_first = (np.diff(sources, prepend=-2) != 1) | (np.diff(targets, prepend=-2) != 1)
+    firsts = np.flatnonzero(is_first | (sources == first_blocks[chunk_indices]))
+    first_rows = np.cumsum(counts) - counts
+    runs = np.c_[
+        (first_rows[sources] - first_rows[first_blocks[chunk_indices]])[firsts],
+        np.array(array.starts)[targets[firsts]],
+        np.add.reduceat(counts[sources], firsts),
+    ]
+    found: dict[int, _ChunkRuns] = {}
+    for index, run in zip(chunk_indices[firsts].tolist(), runs.tolist(), strict=True):
+        found.setdefault(index, _ChunkRuns(chunks[index], [])).runs.append(run)
+    return list(found.values())

@@ -14,6 +14,8 @@ from itertools import chain
 from types import MappingProxyType
 from typing import Any
 
+import numpy as np
+
 from dualgap.checkpoints.committed_state import (
     RECORD_TIMEOUT,
     ManifestVersion,
@@ -184,9 +186,11 @@ class AuditTasks:
         async def read_batch_duals(batch: list[Block]) -> list[Duals]:
             # A chunk of duals may span any blocks of its group, so each group's are read at once.
             while batch[-1].block_id not in duals:
-                arguments = self._blobs, [next(unread_groups)], blocks, READ_TIMEOUT
+                arguments = self._blobs, [group := next(unread_groups)], blocks, READ_TIMEOUT
                 read = partial(read_duals, *arguments, threads=threads)
-                duals.update(await retry_unavailable(read, RETRY_TIMEOUT))
+                (array,) = await retry_unavailable(read, RETRY_TIMEOUT)
+                parts = np.split(np.asarray(array.values), array.starts[1:-1])
+                duals.update(zip(group.block_ids, parts, strict=True))
             return [duals.pop(block.block_id) for block in batch]
 
         async def read_batch_rows(batch: list[Block]) -> list[PackedBlock]:

@@ -21,7 +21,6 @@ from dualgap.solver.local.compact_duals import (
     AnyDuals,
     DualRange,
     compact_duals,
-    concatenate_duals,
     concatenate_ranges,
 )
 from dualgap.solver.local.scans import UNSET_DUAL
@@ -237,28 +236,26 @@ class RowStore:
 
     async def _read_duals(self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]) -> None:
         """After backup tasks, an owner lacks only the last link."""
-        parts, initial, list_ranges = [], dict[int, DualRange](), cache(self._list_dual_ranges)
+        parts, initial = [], dict[DualGroup, AnyDuals]()
+        list_ranges = cache(self._list_dual_ranges)
         for group in groups:
             held = list_ranges(group.chain[-2].digest) if len(group.chain) > 1 else {}
             known = {
                 item: held[key] for item in group.block_ids if (key := blocks[item].key) in held
             }
-            others = tuple(item for item in group.block_ids if item not in known)
-            parts += [DualGroup(group.worker_id, group.chain[-1:], tuple(known))] * bool(known)
-            parts += [DualGroup(group.worker_id, group.chain, others)] * bool(others)
-            initial |= known
+            if known:
+                parts.append(DualGroup(group.worker_id, group.chain[-1:], tuple(known)))
+                initial[parts[-1]] = concatenate_ranges(known.values())
+            if others := tuple(item for item in group.block_ids if item not in known):
+                parts.append(DualGroup(group.worker_id, group.chain, others))
         threads = Threads(self.threads.count)  # Those of the solver may be in a pass.
-        duals = await read_duals(self._blobs, parts, blocks, READ_TIMEOUT, initial, threads)
+        arrays = await read_duals(self._blobs, parts, blocks, READ_TIMEOUT, initial, threads)
 
-        def merge_blocks(block_ids: Sequence[int]) -> DualArray:
-            parts = list(map(duals.pop, block_ids))
-            values = compact_duals(concatenate_duals(parts), threads)
-            starts = [0, *accumulate(map(len, parts))]
-            return DualArray([blocks[item].key for item in block_ids], starts, values)
+        def compact_arrays() -> list[DualArray]:
+            return [item._replace(values=compact_duals(item.values, threads)) for item in arrays]
 
-        arrays = await run_blocking(lambda: [merge_blocks(group.block_ids) for group in groups])
-        for group, array in zip(groups, arrays, strict=True):
-            self.stage_duals(group.state, array)
+        for part, array in zip(parts, await run_blocking(compact_arrays), strict=True):
+            self.stage_duals(part.state, array)
 
     async def get_duals(
         self,
