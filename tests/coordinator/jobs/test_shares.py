@@ -484,6 +484,20 @@ def test_spare_copies_are_fetched_between_jobs_and_take_over(experiment):
     experiment.run_during_job(kill_worker, run_first_job)
 
 
+def test_slow_worker_delays_no_spare_copy_of_another(experiment, monkeypatch):
+    async def run_job():
+        await experiment.run_job("first", gap=0.05)
+        await asyncio.sleep(10.0)
+        counts = [len(keys) for keys in list_cached_keys(experiment)]
+        assert counts[0] < 1.5 * EQUAL_COUNT < min(counts[1:])
+
+    monkeypatch.setattr("dualgap.coordinator.jobs.spare_copies.BATCH_BYTES", 1)
+    experiment.cluster.bus.rules.append(
+        lambda source, target, name: 3.0 * ((target, name) == ("worker-0", "CacheBlocks"))
+    )
+    experiment.simulation.run_scenario(run_job)
+
+
 def test_restarted_workers_get_the_blocks_on_their_disks(experiment):
     """The disks are exchanged, so only their reports tell where the blocks are."""
 

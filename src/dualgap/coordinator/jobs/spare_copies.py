@@ -9,6 +9,7 @@ import numpy as np
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError
 from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.tasks import TaskSet
 from dualgap.training.messages import CacheBlocks, MoveBlocks
 
 logger = logging.getLogger(__name__)
@@ -23,23 +24,43 @@ class SpareFetcher:
 
     def __init__(self, term: Term, is_busy: Callable[[], bool]) -> None:
         self._term, self._history, self._is_busy = term, term.worker_history, is_busy
+        self._busy_time = get_loop_time()
 
     async def run(self) -> None:
-        busy_time = batch_time = get_loop_time()
-        while True:
-            now = get_loop_time()
-            busy_time = now if self._is_busy() else busy_time
-            if self._history.moves and now > busy_time + IDLE_SECONDS:
-                moves, self._history.moves = self._history.moves, {}
-                await gather_results(self._send_request(*item) for item in moves.items())
-            elif not self._history.spare_copies:
-                batch_time = now
-            elif now > min(busy_time + IDLE_SECONDS, batch_time + MAX_BUSY_SECONDS):
-                await gather_results(map(self._send_batch, list(self._history.spare_copies)))
+        fetches: dict[str, asyncio.Task[None]] = {}
+        with TaskSet() as tasks:
+            while True:
+                fetches = {key: task for key, task in fetches.items() if not task.done()}
+                if self._is_idle() and self._history.moves:
+                    await self._send_moves()
+                for key in [key for key in self._history.spare_copies if key not in fetches]:
+                    fetches[key] = tasks.start_task(self._fetch_copies(key))
+                await asyncio.sleep(POLL_SECONDS)
+
+    def _is_idle(self) -> bool:
+        if self._is_busy():
+            self._busy_time = get_loop_time()
+        return get_loop_time() > self._busy_time + IDLE_SECONDS
+
+    async def _send_moves(self) -> None:
+        """The next job needs these blocks, so spare copies wait for them."""
+        moves = self._history.moves
+        await gather_results(self._send_request(*item) for item in moves.items())
+        moves.clear()
+
+    async def _fetch_copies(self, worker_id: str) -> None:
+        """Each worker proceeds at its own speed, so that a slow one delays no other."""
+        batch_time = get_loop_time()
+        while worker_id in self._history.spare_copies:
+            start_time = get_loop_time()
+            is_idle = self._is_idle() and not self._history.moves
+            if is_idle or start_time > batch_time + MAX_BUSY_SECONDS:
+                await self._send_batch(worker_id)
                 batch_time = get_loop_time()
-                await asyncio.sleep(batch_time - now)  # Leaves half of the bandwidth to others.
-                continue
-            await asyncio.sleep(POLL_SECONDS)
+                # Leaves half of the bandwidth to others.
+                await asyncio.sleep(batch_time - start_time)
+            else:
+                await asyncio.sleep(POLL_SECONDS)
 
     async def _send_batch(self, worker_id: str) -> None:
         queues = self._history.spare_copies
