@@ -249,12 +249,16 @@ class WorkerJob:
                     yield result
                     return
             timer.end_phase("decode")
-            apply_models = None
+            pull_models = partial(self._exchange.pull_models, control, *result)
             if control.request.phase == "pass":
                 last, scale = self._find_last_result(control.request), step.parameters.change_scale
                 updates = last.updates if last else None
-                apply_models = partial(self._apply_models, selected, updates, scale)
-            models = await self._exchange.pull_models(control, *result, apply_models)
+                pull = pull_models(partial(self._apply_models, selected, updates, scale))
+                # The square sums of new rows need no model, and take half as long as their pass.
+                models, _ = await gather_results([pull, self._prepare_rows(selected)])
+                assert models is not None
+            else:
+                models = await pull_models(None)
             step = step._replace(models=models)
 
     def _record_result(
