@@ -15,6 +15,8 @@ from typing import TextIO
 
 # Parameter numbers from malloc.h.
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+# Halves the scheduling weight of a thread.
+NICE_INCREMENT = 3
 YOUNG_OBJECT_COUNT, FULL_COLLECTION_SECONDS = 5000, 60.0
 
 
@@ -40,6 +42,17 @@ def raise_open_file_limit() -> None:
     soft_limit = 10_240 if hard_limit == resource.RLIM_INFINITY else hard_limit
     with contextlib.suppress(ValueError):  # The hard limit may exceed fs.nr_open.
         resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+
+def lower_thread_priority() -> None:
+    """Give the main thread precedence over this one, and over those that it starts.
+
+    At equal priority, a throttled worker's event loop waited over 1 s for the core of a pass.
+    """
+    if sys.platform == "linux":  # Other systems have one priority per process.
+        with contextlib.suppress(OSError):
+            priority = os.getpriority(os.PRIO_PROCESS, os.getpid()) + NICE_INCREMENT
+            os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), priority)
 
 
 def set_thread_start_timeout(timeout_seconds: float) -> None:

@@ -12,7 +12,7 @@ from aiohttp import web
 from dualgap.cluster.fork_server import fork_server
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.peer_connections import connect_to_peers
-from dualgap.cluster.process_setup import run_rare_collections
+from dualgap.cluster.process_setup import lower_thread_priority, run_rare_collections
 from dualgap.cluster.processes import read_runnable_time
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.metadata_factory import open_metadata_store
@@ -55,7 +55,9 @@ async def serve_role(
     """
     core_count = max(settings.core_count, settings.thread_count)
     thread_count = max(2, core_count + SPARE_THREAD_COUNTS[settings.role])
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count))
+    initializer = lower_thread_priority if settings.role == "worker" else None
+    executor = ThreadPoolExecutor(thread_count, initializer=initializer)
+    asyncio.get_running_loop().set_default_executor(executor)
     tls = load_tls(settings.tls_directory) if settings.tls_directory else None
     async with AsyncExitStack() as stack:
         listening_socket = stack.enter_context(bind_socket(settings.listen))
