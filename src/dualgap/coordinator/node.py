@@ -114,6 +114,7 @@ class Coordinator:
         router.add_handler(api.ListModels, reader.list_models, Access.READER)
         router.add_handler(api.ListRowHolders, reader.list_row_holders, Access.READER)
         router.add_handler(api.GetDataset, reader.get_dataset, Access.READER)
+        router.add_handler(api.GetDatasetDigest, reader.get_dataset_digest, Access.READER)
         router.add_handler(api.ListDatasets, reader.list_datasets, Access.READER)
         router.add_handler(api.ListJobs, reader.list_jobs, Access.READER)
         router.add_handler(api.CountResponses, reader.count_responses, Access.READER)

@@ -17,6 +17,7 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.schema.specification import FeatureSpecification
+from dualgap.storage.digests import Digest
 from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Reply, Request
 
@@ -224,6 +225,12 @@ class ListDatasets(Request[dict[str, Dataset]], frozen=True):
 
 class GetDataset(Request[Dataset], frozen=True):
     has_idle_timeout = True
+
+    dataset: str
+
+
+class GetDatasetDigest(Request[tuple[int, Digest | None]], frozen=True):
+    """Return the reply to CountResponses and the digest of the dataset's record, from one root."""
 
     dataset: str
 

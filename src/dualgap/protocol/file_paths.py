@@ -119,6 +119,7 @@ class PathIndex:
                 for name in (path.resolved, *path.aliases):
                     for key in keys:
                         self._files[name, key].append((path, file))
+        self._names = {name for name, _ in self._files}
         self._stored = defaultdict[str, list[tuple[FilePath, str]]](list)
         for part in stored:
             for path in (path for path in part.paths if not path.is_reused):
@@ -127,6 +128,13 @@ class PathIndex:
             paths = (path for file in files for path in file.paths)
             directory_keys = {x: path.directory_key for path in paths for x in path.workers or ()}
         self._directories = WorkerDirectories(directory_keys)
+
+    def has_listed_name(self, partition: Partition) -> bool:
+        """If it is false, no method finds a file for partition."""
+        return any(
+            path.resolved in self._names or not self._names.isdisjoint(path.aliases)
+            for path in partition.paths
+        )
 
     def find_files(self, partition: Partition) -> list[Partition]:
         """Return the listed files that are other versions of the file of partition.

@@ -156,7 +156,9 @@ def decide_import(
         ]
 
     for part in (part for part in earlier if part.identity not in successors):
-        found = list_corrections(part) if rules.overwrite else path_index.find_files(part)
+        found = []
+        if path_index.has_listed_name(part):
+            found = list_corrections(part) if rules.overwrite else path_index.find_files(part)
         rewritten = [file for file in found if file.summary.row_count]
         is_protected = rules.replace and rules.missing != "delete" and is_inside(part, named_paths)
         if rules.overwrite and rewritten:
@@ -177,6 +179,8 @@ def decide_import(
     new = {key: part for key, part in listed.items() if key not in continued}
     unplaced = new.keys() - successors.values()
     for key, part in kept.items():
+        if not path_index.has_listed_name(part):
+            continue
         for file in path_index.find_files(part) if not (rules.replace or rules.append) else ():
             if relations.find_superset(file, new):
                 raise ConflictError(_describe_rewrite(file, part))

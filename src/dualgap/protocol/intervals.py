@@ -10,6 +10,9 @@ from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate, pairwise
 from statistics import median_low
 
+import msgspec
+from xxhash import xxh3_128_intdigest
+
 from dualgap.protocol.records import Partition
 
 # An interval with fewer rows, relative to that of the median row, counts as a part of a gap.
@@ -28,6 +31,9 @@ LONG_GAP_FACTOR, SINGLE_FILE_FACTOR = 1 / 2, 1 / 4
 DAY_SECONDS = 86_400
 # Logs may have local times. Rows that are further ahead of the current time have a wrong clock.
 MAX_ZONE_OFFSET_SECONDS = 14 * 3600
+MAX_CACHED_PARTITION_COUNT = 2**16
+
+_last_regular_intervals: dict[int, int] = {}
 
 
 def compute_weighted_median(sizes: Iterable[int]) -> int:
@@ -78,9 +84,21 @@ def is_expired(partition: Partition, min_interval: int | None) -> bool:
 
 
 def find_last_regular_interval(partition: Partition, resolution: int) -> int:
-    """Return the interval after which a partition with times has only stray rows."""
+    """Return the interval after which a partition with times has only stray rows.
+
+    One import asks a dozen times for each partition. The cache's keys retain no counts.
+    """
     if len(partition.interval_row_counts) == 1:
         return partition.interval_row_counts[0][0]
+    key = xxh3_128_intdigest(msgspec.msgpack.encode((resolution, partition.interval_row_counts)))
+    if (last := _last_regular_intervals.get(key)) is None:
+        if len(_last_regular_intervals) >= MAX_CACHED_PARTITION_COUNT:
+            _last_regular_intervals.clear()
+        last = _last_regular_intervals[key] = _compute_last_regular_interval(partition, resolution)
+    return last
+
+
+def _compute_last_regular_interval(partition: Partition, resolution: int) -> int:
     index = IntervalIndex(dict(partition.interval_row_counts))
     for previous, seconds, later_count in index.iterate_gaps(resolution):
         if index.count_rows(previous - seconds, previous) > MAX_LOSS_RATIO * later_count:

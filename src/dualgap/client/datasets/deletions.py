@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import PurePath
 
-from dualgap.client.datasets.imports import find_dataset
+from dualgap.client.datasets.dataset_reader import find_dataset
 from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.files.locations import sort_naturally

@@ -11,7 +11,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from dualgap.client.datasets.imports import ImportOptions, find_dataset, import_sources
+from dualgap.client.datasets.dataset_reader import find_dataset
+from dualgap.client.datasets.imports import ImportOptions, import_sources
 from dualgap.client.datasets.local_sources import LocalFiles
 from dualgap.client.datasets.sources import Listing
 from dualgap.client.session.connection import Connection

@@ -9,13 +9,13 @@ import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from dualgap.client.datasets.dataset_reader import DatasetReader
 from dualgap.client.datasets.dictionaries import ImportDictionaries
 from dualgap.client.datasets.expired_files import (
     get_content_key,
@@ -32,7 +32,7 @@ from dualgap.client.datasets.sources import Listing, Source, SourceLister, merge
 from dualgap.client.datasets.table_mirrors import adapt_rules, omit_outdated_partitions
 from dualgap.client.datasets.unlisted_paths import UnlistedPaths
 from dualgap.client.session.connection import Connection
-from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
+from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.ingest.copies import find_copies
 from dualgap.ingest.import_planning import (
     PartitionPlan,
@@ -41,7 +41,7 @@ from dualgap.ingest.import_planning import (
     plan_partitions,
 )
 from dualgap.migrations.unrecorded_columns import confirm_columns
-from dualgap.protocol.api import AddPartitions, CountResponses, GetDataset
+from dualgap.protocol.api import AddPartitions, CountResponses
 from dualgap.protocol.duplicates import get_rows_key, require_same_sampling_rate
 from dualgap.protocol.file_paths import is_inside, list_names, list_owned_names
 from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import
@@ -52,6 +52,7 @@ from dualgap.rows.packed.dictionary import Dictionary
 from dualgap.rows.sampling import validate_sampling_rate
 from dualgap.rows.summary import estimate_column_count
 from dualgap.runtime.concurrency import gather_results, run_blocking
+from dualgap.runtime.tasks import TaskSet
 from dualgap.schema.column_types import split_type
 from dualgap.schema.specification import (
     FeatureSpecification,
@@ -85,15 +86,19 @@ async def import_sources(
     validate_name("dataset", dataset)
     validate_count("expected_partitions", options.expected_partitions)
     validate_sampling_rate(options.negative_sampling_rate)
-    await wait_for_row_identities(connection, [dataset])
+    reader = DatasetReader(connection, dataset)
 
     async def list_sources(*arguments: Any) -> Listing:
         return await sources(*arguments) if callable(sources) else sources
 
     async def run_import(lease: RenewedLease) -> ImportResult:
-        planner = _ImportPlanner(connection, lease, dataset, list_sources, options)
+        await hashing
+        await reader.update_record()
+        planner = _ImportPlanner(connection, lease, reader, list_sources, options)
         # The first plan fills the caches, so that little time lies between a read and the commit.
         result, request = await lease.run_until_expired(planner.plan_import())
+        estimate = tasks.start_task(run_blocking(_add_estimates, result, request.specification))
+        first_request = request
 
         async def plan_change() -> AddPartitions:
             nonlocal result, request
@@ -101,15 +106,19 @@ async def import_sources(
             return request
 
         if not options.dry_run:
-            await connection.send_planned_change(plan_change)
+            await connection.send_planned_change(plan_change, reader.update_record)
         for name, count in result.absent_columns.items():
             logger.warning(
                 "an absent column is missing in every row column=%s files=%d", name, count
             )
         _log_integer_columns(request.specification, planner.listed_specification)
+        if request is first_request:
+            return await estimate
         return await run_blocking(_add_estimates, result, request.specification)
 
-    return await run_with_lease(connection, run_import)
+    with TaskSet() as tasks:
+        hashing = tasks.start_task(wait_for_row_identities(connection, [dataset]))
+        return await run_with_lease(connection, run_import)
 
 
 def _log_integer_columns(
@@ -132,12 +141,6 @@ def _log_integer_columns(
             )
 
 
-async def find_dataset(connection: Connection, name: str) -> Dataset | None:
-    with suppress(NotFoundError):
-        return await connection.send_read(GetDataset(name))
-    return None
-
-
 class _RecalledSourceError(Exception):
     """A file must be parsed, although it is unchanged, as when its partition's blobs are lost."""
 
@@ -149,11 +152,12 @@ class _ImportPlanner:
         self,
         connection: Connection,
         lease: RenewedLease,
-        name: str,
+        reader: DatasetReader,
         list_sources: SourceLister,
         options: ImportOptions,
     ) -> None:
-        self._connection, self._lease, self._name = connection, lease, name
+        self._connection, self._lease, self._name = connection, lease, reader.name
+        self._reader = reader
         self._list_sources, self._options = list_sources, options
         self._listing: Listing | None = None
         self.listed_specification: FeatureSpecification | None = None
@@ -167,7 +171,7 @@ class _ImportPlanner:
         self._repair = PartitionRepair(connection.blobs, self._dictionaries)
 
     async def plan_import(self) -> tuple[ImportResult, AddPartitions]:
-        """Return the result and the request for the dataset's current state."""
+        """Return the result and the request for the reader's state of the dataset."""
         try:
             return await self._plan_import(math.inf)
         except _RecalledSourceError:
@@ -176,7 +180,7 @@ class _ImportPlanner:
 
     async def _plan_import(self, min_interval: float) -> tuple[ImportResult, AddPartitions]:
         """An expired file is read again if it has an interval from min_interval on."""
-        record = await find_dataset(self._connection, self._name)
+        record = self._reader.record
         if record and record.has_backfill and self._options.rules.resets_window:
             record = replace(record, expired_files={})  # A fresh import may retain those files.
         stored = record.partitions if record else ()

@@ -5,7 +5,8 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from dualgap.client.datasets.imports import ImportOptions, find_dataset, import_sources
+from dualgap.client.datasets.dataset_reader import find_dataset
+from dualgap.client.datasets.imports import ImportOptions, import_sources
 from dualgap.client.datasets.row_identities import wait_for_row_identities
 from dualgap.client.datasets.selections import warn_of_absent_columns
 from dualgap.client.datasets.sources import Listing

@@ -98,11 +98,16 @@ class Connection:
         return await self._retry_request(request, 0.0, WRITE_HEDGE_SECONDS, self.retry_timeout)
 
     async def send_planned_change(
-        self, plan_change: Callable[[], Awaitable[Change[Reply]]]
+        self,
+        plan_change: Callable[[], Awaitable[Change[Reply]]],
+        count_responses: Callable[[], Awaitable[int]] | None = None,
     ) -> Reply:
-        """Use this for a change that depends on reads, and make them inside plan_change."""
+        """Use this for a change that depends on reads, and make them inside plan_change.
+
+        count_responses replaces the request CountResponses, and may make those reads too.
+        """
         return await commit_planned_change(
-            lambda: self.send_read(CountResponses()),
+            count_responses or (lambda: self.send_read(CountResponses())),
             plan_change,
             lambda change: self.send_write(change),
         )

@@ -18,6 +18,7 @@ from dualgap.protocol import transitions
 from dualgap.protocol.api import (
     CountResponses,
     GetDataset,
+    GetDatasetDigest,
     GetVersion,
     ListDatasets,
     ListJobs,
@@ -235,6 +236,10 @@ class StateReader:
 
     async def get_dataset(self, request: GetDataset) -> Dataset:
         return await self.read_dataset(await self.read_root(), request.dataset)
+
+    async def get_dataset_digest(self, request: GetDatasetDigest) -> tuple[int, Digest | None]:
+        root = await self.read_root()
+        return transitions.count_responses(root), root.datasets.get(request.dataset)
 
     async def list_datasets(self, request: ListDatasets) -> dict[str, Dataset]:
         root = await self.read_root()
