@@ -18,6 +18,7 @@ from dualgap.formats.tables.field_merging import Field, merge_fields
 from dualgap.formats.tables.hashing import hash_categories
 from dualgap.formats.tables.plain_integers import convert_integers, has_plain_integers
 from dualgap.rows.normalization import normalize_rows
+from dualgap.schema.column_types import UUID_TEXT
 from tests.formats.comparison import list_entries, read_file
 
 SEEDS = np.array([2**64 - 5], np.uint64)
@@ -32,6 +33,17 @@ def test_integers_have_the_keys_of_their_digits():
     keys, is_present = hash_categories(pa.array([None, None, *numbers])[1:], "a", "integer", SEEDS)
     assert keys[1:].tolist() == [xxh64_intdigest(b"%d" % item, 2**64 - 5) for item in numbers]
     assert is_present.tolist() == [False] + [True] * len(numbers)
+
+
+def test_only_a_canonical_uuid_has_the_key_of_its_bytes():
+    text = b"0f1e2d3c-4b5a-6978-8796-a5b4c3d2e1f0"
+    cells = [text[:x] + bytes([byte]) + text[x + 1 :] for x in range(36) for byte in range(256)]
+    contents = [
+        bytes.fromhex(cell.replace(b"-", b"").decode()) if UUID_TEXT.fullmatch(cell) else cell
+        for cell in cells
+    ]
+    keys, _ = hash_categories(pa.array(cells), "a", "string", SEEDS)
+    assert keys.tolist() == [xxh64_intdigest(content, 2**64 - 5) for content in contents]
 
 
 @pytest.mark.parametrize("column_type", ["string", "integer"])

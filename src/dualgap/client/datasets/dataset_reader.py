@@ -8,6 +8,7 @@ from dualgap.migrations.dataset_records import decode_dataset
 from dualgap.protocol.api import GetDataset, GetDatasetDigest
 from dualgap.protocol.records import Dataset
 from dualgap.storage.digests import Digest
+from dualgap.storage.placement import GetServerSet
 
 READ_TIMEOUT = 2.0
 
@@ -19,26 +20,32 @@ async def find_dataset(connection: Connection, name: str) -> Dataset | None:
 
 
 class DatasetReader:
-    """record is None if the dataset does not exist. connection must know the servers."""
-
     def __init__(self, connection: Connection, name: str) -> None:
-        self.record: Dataset | None = None
-        self._connection, self.name = connection, name
+        self.name = name
+        self._connection = connection
         self._digest: Digest | None = None
+        self._record: Dataset | None = None
+        self._record_digest: Digest | None = None
 
-    async def update_record(self) -> int:
-        """Return a reply to CountResponses that precedes the read of record.
+    async def update_digest(self) -> int:
+        """Return a reply to CountResponses. read_record returns no earlier state afterwards."""
+        response_count, self._digest = await self._connection.send_read(GetDatasetDigest(self.name))
+        return response_count
+
+    async def read_record(self) -> Dataset | None:
+        """Return None if the dataset does not exist.
 
         A server sends the record, because a coordinator would delay its version reads to decode
         and encode it. If none does, a coordinator has a newer one, a cached one, or the cause.
         """
-        response_count, digest = await self._connection.send_read(GetDatasetDigest(self.name))
+        blobs, digest = self._connection.blobs, self._digest
         if digest is None:
-            self.record, self._digest = None, None
-        elif digest != self._digest:
-            (content,) = await self._connection.blobs.get_available_blobs([digest], READ_TIMEOUT)
+            return None
+        if digest != self._record_digest:
+            if not blobs.server_set.servers:
+                blobs.server_set = await self._connection.send_read(GetServerSet())
+            (content,) = await blobs.get_available_blobs([digest], READ_TIMEOUT)
             if content is None:
-                self.record, self._digest = await find_dataset(self._connection, self.name), None
-            else:
-                self.record, self._digest = decode_dataset(content), digest
-        return response_count
+                return await find_dataset(self._connection, self.name)
+            self._record, self._record_digest = decode_dataset(content), digest
+        return self._record

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import PurePath
 
-from dualgap.client.datasets.dataset_reader import find_dataset
+from dualgap.client.datasets.dataset_reader import DatasetReader
 from dualgap.client.session.connection import Connection
 from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.files.locations import sort_naturally
@@ -40,12 +40,12 @@ async def delete_partitions(
         raise InvalidInputError(f"--keep-last {keep_last} must be at least 1")
     if keep_last is not None and selectors is not None:
         raise InvalidInputError("--keep-last excludes --partition")
-    result = DeletionResult()
+    result, reader = DeletionResult(), DatasetReader(connection, name)
 
     async def plan_deletion() -> DeleteDataset:
         nonlocal result
         try:
-            dataset = await find_dataset(connection, name)
+            dataset = await reader.read_record()
         except LostRecordError:
             if selectors is not None or keep_last is not None:
                 raise
@@ -74,7 +74,11 @@ async def delete_partitions(
         }
         return DeleteDataset(name, tuple(deleted), used_selectors)
 
-    await (plan_deletion() if dry_run else connection.send_planned_change(plan_deletion))
+    if dry_run:
+        await reader.update_digest()
+        await plan_deletion()
+    else:
+        await connection.send_planned_change(plan_deletion, reader.update_digest)
     if not result.deleted:
         return result
     request = ListRowHolders(compute_deleted_keys(result.deleted))

@@ -93,7 +93,7 @@ async def import_sources(
 
     async def run_import(lease: RenewedLease) -> ImportResult:
         await hashing
-        await reader.update_record()
+        await reader.update_digest()
         planner = _ImportPlanner(connection, lease, reader, list_sources, options)
         # The first plan fills the caches, so that little time lies between a read and the commit.
         result, request = await lease.run_until_expired(planner.plan_import())
@@ -106,7 +106,7 @@ async def import_sources(
             return request
 
         if not options.dry_run:
-            await connection.send_planned_change(plan_change, reader.update_record)
+            await connection.send_planned_change(plan_change, reader.update_digest)
         for name, count in result.absent_columns.items():
             logger.warning(
                 "an absent column is missing in every row column=%s files=%d", name, count
@@ -180,7 +180,7 @@ class _ImportPlanner:
 
     async def _plan_import(self, min_interval: float) -> tuple[ImportResult, AddPartitions]:
         """An expired file is read again if it has an interval from min_interval on."""
-        record = self._reader.record
+        record = await self._reader.read_record()
         if record and record.has_backfill and self._options.rules.resets_window:
             record = replace(record, expired_files={})  # A fresh import may retain those files.
         stored = record.partitions if record else ()

@@ -27,7 +27,9 @@ PRIME_1, PRIME_2 = uint64(0x9E3779B185EBCA87), uint64(0xC2B2AE3D27D4EB4F)
 PRIME_3, PRIME_4 = uint64(0x165667B19E3779F9), uint64(0x85EBCA77C2B2AE63)
 PRIME_5 = uint64(0x27D4EB2F165667C5)
 BACKSLASH, LETTER_N = rb"\N"
-HYPHEN, DIGIT_0, DIGIT_9, LETTER_A, LETTER_F = b"-09af"
+HYPHEN, DIGIT_0 = b"-0"
+# The value of each hexadecimal digit, and -1 for the other bytes.
+HEXADECIMAL_VALUES = np.array([b"0123456789abcdef".find(byte) for byte in range(256)], np.int8)
 # The 4 ASCII digits of each number below 10,000, and the least number with 1, 2, ... digits.
 DIGIT_GROUPS = (
     (np.indices([10] * 4, np.uint8) + DIGIT_0).reshape(4, -1).T.copy().view("<u4").ravel()
@@ -107,23 +109,27 @@ def _hash_bytes(content: NDArray[np.uint8], position: Any, stop: Any, seed: Any)
 
 
 @compile_inline_kernel
-def _parse_uuid(content: NDArray[np.uint8], start: Any, uuid: NDArray[np.uint8]) -> Any:
-    """Return whether the text at start matches UUID_TEXT. If so, uuid has its 16 bytes."""
-    position = start
-    is_valid: Any = True
-    for index in range(16):
-        if index in (4, 6, 8, 10):
-            is_valid &= content[position] == HYPHEN
-            position += uint64(1)
-        byte = np.int64(0)
-        for _ in range(2):
-            digit = np.int64(content[position])
-            is_letter = (digit >= LETTER_A) & (digit <= LETTER_F)
-            is_valid &= is_letter | ((digit >= DIGIT_0) & (digit <= DIGIT_9))
-            byte = byte << 4 | (digit & 15) + 9 * is_letter
-            position += uint64(1)
-        uuid[index] = byte
-    return is_valid
+def _parse_hexadecimal(content: NDArray[np.uint8], position: Any) -> Any:
+    """Return the 2 bytes of 4 digits as a little-endian number, or else a negative one."""
+    number = np.int64(0)
+    for index, shift in enumerate((4, 0, 12, 8)):
+        number |= np.int64(HEXADECIMAL_VALUES[content[position + uint64(index)]]) << shift
+    return number
+
+
+@compile_inline_kernel
+def _parse_uuid(content: NDArray[np.uint8], start: Any) -> Any:
+    """Return whether the text at start matches UUID_TEXT, and if so its bytes as two words."""
+    for offset in (8, 13, 18, 23):
+        if content[start + uint64(offset)] != HYPHEN:
+            return False, uint64(0), uint64(0)
+    first = second = signs = np.int64(0)
+    for index, (offset, second_offset) in enumerate(((0, 19), (4, 24), (9, 28), (14, 32))):
+        left = _parse_hexadecimal(content, start + uint64(offset))
+        right = _parse_hexadecimal(content, start + uint64(second_offset))
+        first, second = first | left << 16 * index, second | right << 16 * index
+        signs |= left | right
+    return signs >= 0, uint64(first), uint64(second)
 
 
 @compile_lazy_kernel
@@ -135,15 +141,16 @@ def hash_cells(
     seeds has one element for each cell, or one for all.
     """
     keys, is_present = np.empty(len(offsets) - 1, uint64), np.empty(len(offsets) - 1, np.bool_)
-    uuid, seed_step = np.empty(16, np.uint8), uint64(len(seeds) > 1)
+    seed_step = uint64(len(seeds) > 1)
     for cell in range(uint64(len(keys))):
         start, stop = uint64(offsets[cell]), uint64(offsets[cell + uint64(1)])
         seed = seeds[cell * seed_step]
-        if stop - start == uint64(UUID_TEXT_LENGTH) and _parse_uuid(content, start, uuid):
-            state = _add_word(seed + PRIME_5 + uint64(16), _read_word(uuid, 0))
-            state = _add_word(state, _read_word(uuid, 8))
-            keys[cell], is_present[cell] = _finalize_state(state), True
-            continue
+        if stop - start == uint64(UUID_TEXT_LENGTH):
+            is_uuid, first, second = _parse_uuid(content, start)
+            if is_uuid:
+                state = _add_word(_add_word(seed + PRIME_5 + uint64(16), first), second)
+                keys[cell], is_present[cell] = _finalize_state(state), True
+                continue
         if (
             stop - start == uint64(2)
             and content[start] == BACKSLASH
