@@ -44,8 +44,9 @@ _MIN_THREAD_ROW_COUNT = 4096
 _MAX_UNCOPIED_PASS_COUNT = 4
 # Statistics of less than this fraction of the rows number their features separately.
 _MAX_SMALL_SCAN_FRACTION = 0.25
-# A sample for a new metric has at least this many rows, and this many blocks.
-_METRIC_ROW_COUNT, _METRIC_BLOCK_COUNT = 2**21, 256
+# The workers' samples for a new metric have at least this many rows and this many blocks in total,
+# and each has at least the third number of blocks.
+_METRIC_ROW_COUNT, _METRIC_BLOCK_COUNT, _MIN_WORKER_METRIC_BLOCK_COUNT = 2**21, 256, 8
 
 
 class StepInput(NamedTuple):
@@ -355,20 +356,31 @@ class WorkerSolver:
 
         A new metric lasts for the job, so only a very slow worker estimates that, and none if the
         tolerances of the certificate follow from it. Without large values, which a sample could
-        miss, a worker with many rows always estimates it.
+        miss, a job with many rows always estimates it.
         """
         resets_metric, is_exact = step.parameters.resets_metric, bool(step.problem.solution_norms)
         if resets_metric and (progress > 0.5 or is_exact):
             progress = 1.0
-        count = math.ceil(progress * len(step.selection))
+        selection, row_count = step.selection, step.problem.row_count
+        count = math.ceil(progress * len(selection))
         if resets_metric and not (is_exact or step.problem.has_large_values):
-            sufficient_count = len(step.selection) * _METRIC_ROW_COUNT // len(duals)
-            count = min(count, max(_METRIC_BLOCK_COUNT, sufficient_count))
-        sample = [step.selection[index * len(step.selection) // count] for index in range(count)]
+            sufficient_count = max(
+                len(selection) * _METRIC_ROW_COUNT / row_count,
+                _METRIC_BLOCK_COUNT * len(duals) / row_count,
+                _MIN_WORKER_METRIC_BLOCK_COUNT,
+            )
+            count = min(count, math.ceil(sufficient_count))
+        # All workers have blocks of the same partitions, so each starts its sample elsewhere.
+        offset = selection[0].key % len(selection)
+        indices = [(index * len(selection) + offset) // count for index in range(count)]
+        sample = [selection[index] for index in indices]
         scanner = self._create_scanner(step._replace(selection=sample), False)
         scale = math.sqrt(len(duals) / max(1, scanner.table.first_rows[-1]))
         if resets_metric:
             return scale * scanner.compute_gram_factor()
+        if count < len(selection):
+            starts = np.cumsum([0, *(self.blocks[item.key].row_count for item in selection)])
+            duals = np.concatenate([duals[starts[index] : starts[index + 1]] for index in indices])
         return scale * scanner.compute_slack_factor(duals)
 
     def _count_threads(self, row_count: int) -> int:
