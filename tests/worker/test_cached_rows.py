@@ -173,6 +173,23 @@ async def test_audit_gets_the_memory_of_the_ranked_copies(tmp_path, monkeypatch)
     assert await store.run_solver(copy_blocks)
 
 
+@use_virtual_time
+async def test_running_job_gets_the_memory_of_the_copies_of_a_stopped_one(tmp_path, monkeypatch):
+    def has_copies(solver):
+        return solver._space.create_table([BlockSelection(blocks[0].key)]).has_ranks
+
+    monkeypatch.setattr(feature_space, "_MIN_UNCACHED_BYTE_COUNT", 0)
+    stopped, blocks = await create_store(tmp_path, True, 1.7)
+    await stopped.load_rows(blocks[:10])
+    assert await stopped.run_solver(lambda solver: solver._space.copy_blocks())
+    stopped.has_stopped = lambda: True
+    running = RowStore(stopped._context, stopped._blobs, stopped._shared)
+    await running.load_rows(blocks[10:11])
+    assert await stopped.run_solver(has_copies)
+    await running.load_rows(blocks[10:])
+    assert stopped.blocks and not await stopped.run_solver(has_copies)
+
+
 @pytest.fixture
 def small_windows(monkeypatch):
     monkeypatch.setattr(open_blocks, "MAX_FILE_SIZE", 0)

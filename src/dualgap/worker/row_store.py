@@ -158,6 +158,11 @@ class RowStore:
             if self._solver:
                 await self.run_solver(WorkerSolver.release_memory)
 
+    def discard_copies(self) -> None:
+        """A solver that is in use keeps them until its next step."""
+        if self._solver and not self.lock.locked():
+            self._solver.discard_copies()
+
     async def use_idle_time(self, is_awaited: Callable[[], bool]) -> None:
         """is_awaited is called in other threads. A failure only discards the solver."""
         async with self.lock:

@@ -66,6 +66,9 @@ class SharedRows:
             store.close()
         if not self._has_spare_memory():
             self.close_unused_blocks(self.open_blocks.blocks)
+        if not self._has_spare_memory():
+            for store in stopped:
+                store.discard_copies()
         self.open_blocks.limit_resident_blocks()
 
     def can_copy_rows(self) -> bool:

@@ -123,9 +123,13 @@ class WorkerSolver:
             self._space.remove_blocks(keys)
             self._allow_copies()
 
+    def discard_copies(self) -> None:
+        self._space.discard_copies()
+        self._allow_copies()
+
     def release_memory(self) -> None:
         """Free what the next step can restore from the blocks and the models that it is given."""
-        self._discard_copies()
+        self.discard_copies()
         self._model.release_records()
         self._space.record_memory.release_pages()
         self._dual_memory.release_pages()
@@ -138,7 +142,7 @@ class WorkerSolver:
         if dense_features != self._space.dense_features:
             self._create_space(dense_features, self.blocks)
         if not self._can_copy_rows():
-            self._discard_copies()
+            self.discard_copies()
         self._space.update_numberings()
 
     def list_feature_sets(self, problem: Problem, step: StepInput | None = None) -> FeatureSets:
@@ -324,10 +328,6 @@ class WorkerSolver:
     def _allow_copies(self) -> None:
         if self._uncopied_pass_count < 0:
             self._uncopied_pass_count = _MAX_UNCOPIED_PASS_COUNT
-
-    def _discard_copies(self) -> None:
-        self._space.discard_copies()
-        self._allow_copies()
 
     def _needs_copies(self) -> bool:
         is_allowed = self._uncopied_pass_count >= 0 and self._can_copy_rows()
