@@ -9,7 +9,13 @@ COLD_ROUND_COUNT, WARM_ROUND_COUNT = 7, 1
 # Core-nanoseconds. A touched feature is one that occurs on a worker, and counts once for each.
 IMPORT_NS_PER_ROW = 1700
 STATISTICS_NS_PER_ROW = 150
-ROUND_NS_PER_ROW = 270
+# The first estimate of a round's pass assumed 7 ns for the record of each uncoded entry. In 4.5 GB
+# of huge pages, a prefetched read and an atomic addition took 16 (journal/surviving-copies.md).
+ESTIMATED_ROUND_NS_PER_ROW, UNCODED_ENTRIES_PER_ROW = 270, 9.2
+ESTIMATED_NS_PER_ACCESS, MEASURED_NS_PER_ACCESS = 7, 16
+ROUND_NS_PER_ROW = ESTIMATED_ROUND_NS_PER_ROW + UNCODED_ENTRIES_PER_ROW * (
+    MEASURED_NS_PER_ACCESS - ESTIMATED_NS_PER_ACCESS
+)
 ROUND_NS_PER_TOUCHED_FEATURE = 39
 ROUND_NS_PER_FEATURE = 40
 READ_NS_PER_FEATURE = 2
