@@ -262,3 +262,10 @@ Without any tail a refresh would still take about 45 s, so 30 s needs a pass tha
 The refreshes' gaps are also near the target of 1e-4. A miss costs at least one more pass of 40 s.
 
 Wrong guess: that the suspects of run 3 included the cause. It was a rounding error, which [a job in one process](large-jobs.md) reproduced once it had enough rows in one column.
+
+## Questions for the 400 workers
+
+[48 of them](backup-budget.md#the-small-cluster) take 27 s for a refresh in which all 400 took 70, with the same load on each machine. So the difference lies in the numbers of servers and callers, and no smaller cluster shows it.
+
+1. Has the cascade of backup tasks ended, and how long is the tail?
+2. What remains of the pull, the statistics' step, the planning and the version reads, now that each has been profiled at one node's load?

@@ -50,7 +50,8 @@ class FaultSchedule:
         return self._sample_workers(self.straggler_fraction, interval_index)
 
     def _sample_preempted_workers(self) -> list[str]:
-        return self._sample_workers(self.preempted_fraction, "preemption")
+        fraction = self.preempted_fraction if "preemption" in self.stages else 0.0
+        return self._sample_workers(fraction, "preemption")
 
     def _sample_workers(self, share: float, key: str | int) -> list[str]:
         count = max(1, round(share * self.workers)) if share else 0

@@ -73,6 +73,22 @@ _MINIATURE = replace(
 )
 PRESETS = {
     "target": _TARGET,
+    # Four of the 400 workers are slow, and remain so.
+    "small_workers": replace(
+        _TARGET,
+        rows=4_000_000_000,
+        files_per_hour=24,
+        shards=400,
+        features=50_000_000,
+        workers=400,
+        threads=1,
+        servers=64,
+        readers=0,
+        worker_ids_per_row=2.9,
+        straggler_fraction=0.01,
+        time_scale=1e5,
+        stages="cold,refresh,refresh,refresh,audit",
+    ),
     # One of the 64 workers. With 64 files per hour, it has its share of each refresh.
     "worker": replace(
         _TARGET,
