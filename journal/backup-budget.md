@@ -57,6 +57,20 @@ Wrong guess: that the typical times of the fastest owners were the cause. Correc
 
 Not built: a worker's own measurement of its wait. The count of waiting owners says the same without a message, and an owner that waits alone, as behind a bad link, should be raced.
 
+## Fewer tasks for each owner
+
+A task's fixed cost is about 3 s at the target size, so further helpers mostly add work. With the chosen rules, and 64 seeds for 64 workers:
+
+| Tasks | 400, congested | 400, pull of 3 s | 64, pass | 64, none slow | 16, one slow |
+|---|---|---|---|---|---|
+| 32 | | 13.5, 14% | 39.7, 52% | 29.6, 20% | |
+| 16, as before | 29.2, 17% | 13.3, 11% | 37.4, 30% | 28.4, 11% | 31.7, 29% |
+| 11 | 24.8, 11% | 13.9, 9% | 37.3, 22% | 29.1, 7% | 31.9, 28% |
+| 8 | 24.0, 6% | 13.9, 7% | 38.2, 17% | 29.0, 3% | 31.8, 25% |
+| 6 | 22.7, 3% | 14.1, 5% | 41.0, 14% | 29.5, 1% | 33.3, 22% |
+
+The limit is now 10. I had expected more tasks to help, because a late slowdown finds most workers idle.
+
 ## Shares
 
 A speed is now that of the rows alone, and for a worker with a backup task that before this task. Rules and thresholds for [moves between jobs](tail.md#moves-between-jobs) are unchanged.

@@ -157,7 +157,7 @@ def test_progress_of_most_owners_exposes_a_straggler_before_any_report():
     forecast = times.forecast_owners(6.0)
     assert (forecast["0"], forecast["63"]) == (10.0, 42.0)
     free_times = times.compute_free_times(map(str, range(32)), forecast, 6.0)
-    assert 14 < times.plan_backups(1.0, 1.0, free_times).end_time < 15
+    assert 15 < times.plan_backups(1.0, 1.0, free_times).end_time < 16
 
 
 def test_costly_backup_tasks_raise_the_threshold_of_a_race():
@@ -196,10 +196,10 @@ def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
     worker_ids, task_count, end_time = create_times([10.0] * 7, 64).plan_backups(
         1.0, 1.0, free_times
     )
-    assert 16 < len(worker_ids) <= 32 and worker_ids == list(free_times)[: len(worker_ids)]
-    assert 18 < end_time < 19 and task_count == 16
+    assert 10 < len(worker_ids) <= 32 and worker_ids == list(free_times)[: len(worker_ids)]
+    assert 19 < end_time < 20 and task_count == 10
     assert create_times([], 64).plan_backups(1 / 16, 1 / 16, free_times).task_count == 1
-    assert 16 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 17
+    assert 17 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 18
 
 
 def test_short_task_with_many_shards_gets_few_backup_tasks():

@@ -33,8 +33,9 @@ BATCHES_PER_SHARE = 8
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 2**21, 2**28
 # The number of workers that are recorded as having a block, the most recent first.
 MAX_COPY_COUNT = 4
-# This many workers hold the spare copies of one worker's blocks, and can finish its work.
-MAX_BACKUP_WORKER_COUNT = 16
+# This many workers hold the spare copies of one worker's blocks, and can finish its work. More
+# would add their fixed costs, and end no sooner (journal/backup-budget.md).
+MAX_BACKUP_WORKER_COUNT = 10
 # Stored duals are read in chunks of this many consecutive rows of one owner.
 RUN_ROW_COUNT = 2**17
 
