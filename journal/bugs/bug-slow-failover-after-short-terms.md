@@ -19,6 +19,11 @@ Leaders that were starved of CPU still backed off to 13.3 s, and such a leader w
 **Cost.** Leaders that stall in swap or another wait, without using a core, get no backoff. Each renewal reads `/proc/self/schedstat`;
 without that file, and in the simulator, every lost term still counts.
 
-**Open.** A leader that freezes during a backoff for real overload is replaced after up to 26 s. Like a busy one, it neither renews nor answers,
-so a follower cannot tell them apart. `test_frozen_leader_is_replaced_within_two_seconds_after_overloaded_terms` is expected to fail.
-[partial-partitions.md](../partial-partitions.md) ends the backoff for a leader that is only cut off from the store, and has the other attempts.
+**Second fix.** A leader that froze during a backoff for real overload was still replaced after up to 26 s, because a follower cannot tell it from a busy one. A thread with its own store client now renews
+the lease when the event loop has not done so for 0.4 s, for up to 25 s, and only while the process uses or waits for a core. A busy leader thus keeps its term, and no backoff begins.
+
+With two coordinators, a signal handler kept the leader's event loop busy for 3 s, eight times, and the leader was then paused. That gave five terms and a failover of 3.2 s on SQLite and 3.4 s on etcd before,
+and one term and 1.4 and 1.6 s afterwards (one run each). The tests are in `tests/consensus/test_renewal_thread.py`. The cost is a thread that wakes eight times a second, and a leader in an endless loop is replaced after 27 s instead of 2.
+
+**Open.** If the thread is late too, as when one call holds the GIL for 1.6 s, the backoff still applies, and so does its slow failover. Without it, such leaders would replace each other for ever.
+`test_frozen_leader_is_replaced_within_two_seconds_after_overloaded_terms`, which has no thread, is expected to fail. [partial-partitions.md](../partial-partitions.md) has the earlier attempts.

@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -16,6 +17,7 @@ from dualgap.cluster.process_setup import lower_thread_priority, run_rare_collec
 from dualgap.cluster.processes import read_runnable_time
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.metadata_factory import open_metadata_store
+from dualgap.consensus.renewal_thread import run_renewal_thread
 from dualgap.coordinator.node import Coordinator
 from dualgap.coordinator.web import http as coordinator_http
 from dualgap.node.context import NodeContext
@@ -62,7 +64,8 @@ async def serve_role(
     async with AsyncExitStack() as stack:
         listening_socket = stack.enter_context(bind_socket(settings.listen))
         metadata_tls = tls.client if tls and not settings.has_plaintext_metadata else None
-        metadata = open_metadata_store(settings.metadata_endpoints, metadata_tls)
+        open_store = partial(open_metadata_store, settings.metadata_endpoints, metadata_tls)
+        metadata = open_store()
         stack.push_async_callback(metadata.close)
         network, router = TcpNetwork(tls), Router()
         stack.push_async_callback(network.close)
@@ -83,6 +86,10 @@ async def serve_role(
             get_runnable_time=read_runnable_time,
         )
         node, application = _create_node(settings, context)
+        if isinstance(node, Coordinator):
+            stack.enter_context(
+                run_renewal_thread(node.get_lease(), open_store, read_runnable_time)
+            )
         check = (CheckReadiness.__name__, msgspec.msgpack.encode(CheckReadiness()), Access.READER)
         add_ready_route(application, lambda: router.dispatch_request(*check))
         create_http_protocol = await stack.enter_async_context(run_application(application))

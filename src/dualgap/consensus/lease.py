@@ -47,7 +47,7 @@ class LeaderLease:
     """A counter in the metadata store that the leader increments and the others watch.
 
     probe_address calls an address with a timeout. get_runnable_time is a clock that stops while
-    this process is paused or idle.
+    this process is paused or idle. term_renewal_count is None except during hold_lease.
     """
 
     def __init__(
@@ -58,6 +58,7 @@ class LeaderLease:
         get_runnable_time: Callable[[], float] = get_loop_time,
     ) -> None:
         self.owner_changes = Notifier()
+        self.term_renewal_count: int | None = None
         self._metadata = metadata
         self._address = address
         self._lease: _Lease | None = None
@@ -95,6 +96,21 @@ class LeaderLease:
 
     async def hold_lease(self) -> None:
         """Renew until another coordinator holds the lease, or renewals fail for RENEWAL_TIMEOUT."""
+        self.term_renewal_count = 0
+        try:
+            await self._renew_until_lost()
+        finally:
+            self.term_renewal_count = None
+
+    async def extend_lease(self, metadata: MetadataStore) -> None:
+        """Renew once if this coordinator is the owner. Another thread may call this."""
+        value = await metadata.read_value(LEASE_KEY)
+        lease = None if value is None else decode_record(value, _Lease)
+        if lease and lease.address == self._address and not lease.is_released:
+            renewed = msgspec.structs.replace(lease, renewal_count=lease.renewal_count + 1)
+            await metadata.swap_value(LEASE_KEY, value, encode_record(renewed))
+
+    async def _renew_until_lost(self) -> None:
         start_time = renewal_time = get_loop_time()
         while self.leader_address == self._address:
             await asyncio.sleep(RENEWAL_INTERVAL)
@@ -104,6 +120,7 @@ class LeaderLease:
                 if self.leader_address == self._address:
                     await self._write_lease(is_released=False)
                 renewal_time = get_loop_time()
+                self.term_renewal_count = (self.term_renewal_count or 0) + 1
             except UnavailableError as error:
                 logger.warning("lease_renewal_failed error=%s", error)
                 if get_loop_time() - renewal_time > RENEWAL_TIMEOUT:

@@ -123,6 +123,9 @@ class Coordinator:
             router.add_handler(request_type, self.call_leader, access)
             self._leader_router.add_handler(request_type, self._handle_as_leader)
 
+    def get_lease(self) -> LeaderLease:
+        return self._lease
+
     @property
     def is_leader(self) -> bool:
         return self._leader is not None
