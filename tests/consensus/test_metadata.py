@@ -20,6 +20,8 @@ async def check_store_contract(store):
         (store.swap_value, ("key", None, b"2"), b"1"),
         (store.swap_value, ("key", b"1", b"\0\xff"), b"\0\xff"),
         (store.read_value, ("key",), b"\0\xff"),
+        (store.read_recent_value, ("key",), b"\0\xff"),
+        (store.read_recent_value, ("absent",), None),
         (store.put_value, ("nodes/é", b""), None),
         (store.put_value, ("nodes0", b"outside"), None),
         (store.swap_value, ("nodes/a", None, b"a"), b"a"),

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import random
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -11,6 +12,7 @@ from dualgap.consensus.root_record import (
     StoreWitnessRecord,
     Witness,
 )
+from dualgap.consensus.root_register import MAX_REUSED_RECORD_SECONDS
 from dualgap.consensus.stored_record import ROOT_KEY, read_root_record
 from dualgap.consensus.witness_record_file import WitnessRecordFile, WitnessState
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
@@ -46,6 +48,50 @@ async def test_concurrent_reads_share_one_quorum_read():
     cluster.metadata.read_count = 0
     assert await asyncio.gather(*(register.read_pointer() for _ in range(100))) == [pointer] * 100
     assert cluster.metadata.read_count == 1
+
+
+@use_virtual_time
+async def test_repeated_read_queries_the_store_and_the_witnesses_concurrently():
+    cluster = MemoryCluster(3)
+    await advance_pointer(cluster.create_register())
+    reader = cluster.create_register()
+    await reader.read_pointer()
+    cluster.metadata.latency = 0.1
+    store_seconds = await measure_duration(read_root_record(cluster.metadata))
+    assert await measure_duration(reader.read_pointer()) == pytest.approx(store_seconds)
+    await asyncio.sleep(MAX_REUSED_RECORD_SECONDS)
+    assert await measure_duration(reader.read_pointer()) > store_seconds + 1e-6
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+@use_virtual_time
+async def test_repeated_read_returns_an_intervening_commit(is_stale):
+    """A member that was paused can still return the record of the reader's last read."""
+    cluster = MemoryCluster(3)
+    leader, reader = cluster.create_register(), cluster.create_register()
+    assert await advance_pointer(leader) == await reader.read_pointer()
+    if is_stale:
+        cluster.metadata.read_recent_value = AsyncMock(
+            return_value=cluster.metadata.values[ROOT_KEY]
+        )
+    for _ in range(2):
+        assert await advance_pointer(leader) == await reader.read_pointer()
+
+
+@use_virtual_time
+async def test_repeated_read_needs_the_store_and_a_majority_of_witnesses():
+    cluster = MemoryCluster(3)
+    register = cluster.create_register()
+    pointer = await advance_pointer(register)
+    assert await register.read_pointer() == pointer
+    cluster.metadata.is_available = False
+    with pytest.raises(UnavailableError, match="no quorum"):
+        await register.read_pointer()
+    cluster.metadata.is_available = True
+    assert await register.read_pointer() == pointer
+    cluster.paused.update(["s0", "s1"])
+    with pytest.raises(UnavailableError, match="no majority of witnesses"):
+        await register.read_pointer()
 
 
 @use_virtual_time

@@ -68,7 +68,7 @@ def test_send_window_admits_in_order_and_survives_cancellation():
     assert admissions == [[8], [25], [1]]
 
 
-@pytest.mark.parametrize(("overlap_seconds", "expected_start"), [(None, 5.0), (0.25, 1.25)])
+@pytest.mark.parametrize(("overlap_seconds", "expected_start"), [(None, 5.0), (1.25, 1.25)])
 @use_virtual_time
 async def test_batch_waits_for_the_previous_one_up_to_overlap_seconds(
     overlap_seconds, expected_start

@@ -54,6 +54,9 @@ class MetadataClient:
         name = "ReadRoot" if key == ROOT_KEY else "ReadValue"
         return await self._call_server(name, self._server.read_value, key)
 
+    async def read_recent_value(self, key):
+        return await self.read_value(key)
+
     async def swap_value(self, key, expected, value):
         name = "SwapRoot" if key == ROOT_KEY else "SwapValue"
         return await self._call_server(name, self._server.swap_value, key, expected, value)

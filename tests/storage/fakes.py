@@ -93,6 +93,9 @@ class MemoryStore:
         if not self.is_available:
             raise UnavailableError("the store has no quorum")
 
+    async def read_recent_value(self, key):
+        return await self.read_value(key)
+
     async def read_value(self, key):
         await self.delay_message()
         self.read_count += 1

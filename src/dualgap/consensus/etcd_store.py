@@ -95,6 +95,10 @@ class EtcdStore:
         reply, _ = await self._call_cluster("kv/txn", create_read_transaction(key))
         return _decode_transaction_read(reply, key)
 
+    async def read_recent_value(self, key: str) -> bytes | None:
+        reply, _ = await self._call_cluster("kv/range", {"key": _encode_key(key)})
+        return _decode_range(reply).get(key)
+
     async def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:
         target = {"key": _encode_key(key)}
         condition: Message = (

@@ -31,6 +31,10 @@ class MetadataStore(Protocol):
         """Return the value of key, or None if it is absent. Linearizable."""
         ...
 
+    async def read_recent_value(self, key: str) -> bytes | None:
+        """Like read_value, but writes to no disk, and may be stale after a member's pause."""
+        ...
+
     async def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:
         """Atomically set key to value if it equals expected, and return its resulting value."""
         ...

@@ -20,7 +20,11 @@ from dualgap.consensus.root_record import (
     count_optional_peers,
     select_newest,
 )
-from dualgap.consensus.stored_record import read_root_record, swap_root_record
+from dualgap.consensus.stored_record import (
+    read_recent_root_record,
+    read_root_record,
+    swap_root_record,
+)
 from dualgap.consensus.unanimous_witnesses import (
     adapt_witnesses,
     derive_witness_change,
@@ -32,7 +36,7 @@ from dualgap.consensus.witness_selection import WitnessSelector, select_initial_
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.runtime.concurrency import gather_results, get_loop_time
 from dualgap.runtime.retries import create_interval_policy, retry_operation
-from dualgap.runtime.tasks import Batcher
+from dualgap.runtime.tasks import Batcher, TaskSet
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs
 from dualgap.storage.placement import ServerInfo, ServerSet
@@ -47,6 +51,8 @@ WITNESS_RECORD_WRITE_TIMEOUT = 10.0
 WITNESS_CHANGE_RETRY_INTERVAL = 5.0
 # A read does not wait for an earlier one that busy witnesses delay.
 READ_OVERLAP_SECONDS = 0.01
+# A read queries the witnesses of the last read's record at once, if that was stored this recently.
+MAX_REUSED_RECORD_SECONDS = 1.0
 Prefetch = Callable[[RootPointer], object]
 Result = TypeVar("Result")
 
@@ -101,6 +107,8 @@ class RootRegister:
         # successor.
         self._last_proposal: RootRecord | None = None
         self._record_without_votes: RootRecord | None = None
+        # The record of the last read, and the time at which that began.
+        self._last_read = INITIAL_RECORD, float("-inf")
 
     @property
     def cluster_id(self) -> str:
@@ -283,14 +291,32 @@ class RootRegister:
                 await self._commit_record(base, base.derive_record(base.pointer, base.witnesses))
 
     async def _read_acknowledged_pointer(self, prefetches: list[Prefetch]) -> RootPointer:
-        record = await read_root_record(self._metadata)
+        """The witnesses decide, so their query may overlap that of the store if both agree.
+
+        To them, a query for a superseded record is a delayed message of the last read.
+        """
+        (expected, last_time), start_time = self._last_read, get_loop_time()
+        with TaskSet() as tasks:
+            query = None
+            if start_time < last_time + MAX_REUSED_RECORD_SECONDS and not expected.is_unanimous:
+                query = tasks.start_task(self._store_witness_records(expected))
+            record = await read_recent_root_record(self._metadata)
+            self._last_read = record, start_time
+            return await self._confirm_record(
+                record, prefetches[0], query if record == expected else None
+            )
+
+    async def _confirm_record(
+        self, record: RootRecord, prefetch: Prefetch, query: Awaitable[RootRecord] | None
+    ) -> RootPointer:
+        """query, if any, is _store_witness_records(record), and began during this read."""
         if not record.witnesses and self._recovery_error:
             raise UnavailableError(f"the cluster has no leader: {self._recovery_error}")
-        prefetches[0](record.pointer)
+        prefetch(record.pointer)
         if record == self._record_without_votes and (pointer := await self._read_parent(record)):
             return pointer  # A stalled disk does not delay every read.
         try:
-            witness_record = await self._store_witness_records(record)
+            witness_record = await (query or self._store_witness_records(record))
         except UnavailableError as error:
             has_vote = isinstance(error, MissingVoteError)
             if has_vote or not (pointer := await self._read_parent(record)):
@@ -299,7 +325,7 @@ class RootRegister:
         if witness_record == record:
             return record.pointer
         while True:
-            # Either a commit overtook this read, or the store was rolled back.
+            # A commit overtook this read, record was stale, or the store was rolled back.
             queried, record = record, await read_root_record(self._metadata)
             if record != witness_record and record.revision <= witness_record.revision:
                 raise UnavailableError(

@@ -103,6 +103,9 @@ class SqliteStore:
     async def read_value(self, key: str) -> bytes | None:
         return await self._run_operation(self._read_lock, lambda: self._reader.read_value(key))
 
+    async def read_recent_value(self, key: str) -> bytes | None:
+        return await self.read_value(key)
+
     async def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:
         return await self._run_write("swap_value", key, expected, value)
 

@@ -30,6 +30,11 @@ async def read_root_record(metadata: MetadataStore) -> RootRecord:
     return _decode_value(await metadata.read_value(ROOT_KEY))
 
 
+async def read_recent_root_record(metadata: MetadataStore) -> RootRecord:
+    """The result is current only if its witnesses confirm it, as after any rollback."""
+    return _decode_value(await metadata.read_recent_value(ROOT_KEY))
+
+
 async def read_root_copy(metadata: MetadataStore, digest: Digest) -> bytes:
     """Return the content of the root with digest, or no bytes if the store lacks it."""
     return _find_root(await metadata.read_value(ROOT_KEY), digest)

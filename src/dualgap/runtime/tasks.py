@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Generic, TypeVar
 
-from dualgap.runtime.concurrency import has_task_failed, start_shared_task
+from dualgap.runtime.concurrency import get_loop_time, has_task_failed, start_shared_task
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -89,6 +89,7 @@ class Batcher(Generic[Item, Result]):
         self._tasks = TaskSet()
         self._items: list[Item] = []
         self._last_batch: asyncio.Task[Result] | None = None
+        self._start_time = 0.0
 
     async def submit_item(self, item: Item) -> Result:
         """Return the result of item's batch. Cancelling the caller does not cancel the batch."""
@@ -99,7 +100,11 @@ class Batcher(Generic[Item, Result]):
 
     async def _run_batch(self, previous: asyncio.Task[Result] | None) -> Result:
         if previous is not None and not previous.done():
-            await asyncio.wait([previous], timeout=self._overlap_seconds)
+            if self._overlap_seconds is None:
+                await asyncio.wait([previous])
+            elif (timeout := self._start_time + self._overlap_seconds - get_loop_time()) > 0:
+                await asyncio.wait([previous], timeout=timeout)
+        self._start_time = get_loop_time()
         del previous  # Its result may be an exception, whose traceback would refer to all batches.
         items, self._items = self._items, []
         return await self._process_batch(items)
