@@ -134,7 +134,9 @@ def test_job_waits_without_limit_for_the_unregistered_servers_of_its_rows(seed):
 @pytest.mark.parametrize("seed", range(3))
 def test_servers_that_wait_for_a_restored_store_register_again(seed):
     """The second rollback erases the registrations of servers that have not joined yet."""
-    simulation = Simulation(Scenario(seed, target_gap=0.01))
+    # Without a declared rollback, the history would count a swap that no witness has stored.
+    rollback = Fault("rollback", "SwapRoot", 1, "server", 0.0)  # inject_faults performs it.
+    simulation = Simulation(Scenario(seed, target_gap=0.01, fault_sequences=((rollback,),)))
     cluster = simulation.cluster
 
     async def inject_faults():
