@@ -11,7 +11,6 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
 from dualgap.coordinator.jobs.job_planning import read_stored_index, write_initial_manifest
 from dualgap.coordinator.jobs.row_selection import RowSelector, SelectedDatasets
 from dualgap.coordinator.state.change_log import log_change
@@ -44,7 +43,7 @@ from dualgap.protocol.records import (
 from dualgap.protocol.validation import validate_name, validate_options
 from dualgap.rows.feature_presence import Feature
 from dualgap.runtime.concurrency import Notifier, run_blocking, start_shared_task
-from dualgap.runtime.tasks import TaskCache
+from dualgap.runtime.tasks import TaskCache, TaskSet
 from dualgap.schema.specification import (
     FeatureSpecification,
     merge_specifications,
@@ -102,6 +101,9 @@ class Operations:
         self.restores = Notifier()
         self.row_selector = RowSelector(term)
         self._overlaps = TaskCache[object, str](MAX_CACHED_OVERLAP_COUNT)
+        # By dataset, all datasets of the last job on it. Each change starts their comparison.
+        self._job_datasets: dict[str, tuple[str, ...]] = {}
+        self._preparations = TaskSet()
 
     async def run_exclusively(self, operation: Callable[[], Awaitable[Result]]) -> Result:
         """Run operation to its end, even if the caller is cancelled."""
@@ -393,11 +395,15 @@ class Operations:
             self._term.submission_times.pop(job.options.job_id, None)
 
     async def _refuse_overlaps(self, root: Root, options: JobOptions) -> None:
-        datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
+        if message := await self._describe_overlap(root, options.datasets):
+            raise InvalidInputError(message)
+        self._job_datasets |= dict.fromkeys(options.datasets, options.datasets)
+
+    async def _describe_overlap(self, root: Root, names: tuple[str, ...]) -> str:
+        datasets = {name: await self._reader.read_dataset(root, name) for name in names}
         key = tuple((name, root.datasets[name]) for name in datasets)
         describe = functools.partial(describe_overlap, self._term.blobs, datasets)
-        if message := await self._overlaps.get_result(key, describe):
-            raise InvalidInputError(message)
+        return await self._overlaps.get_result(key, describe)
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
         """Omit a temporary dataset that an earlier submission has deleted. Others must exist."""
@@ -435,7 +441,11 @@ class Operations:
                 root if name in datasets else transitions.record_deletion(root, ("dataset", name))
             )
 
-        await self._commit_request(request, set_datasets, write_sequence)
+        root = await self._commit_request(request, set_datasets, write_sequence)
+        if name not in datasets:
+            self._job_datasets.pop(name, None)
+        elif names := self._job_datasets.get(name):
+            self._preparations.start_task(self._describe_overlap(root, names))
 
     async def _commit_version(
         self,
@@ -497,4 +507,4 @@ class Operations:
         return await self._writer.commit_change(apply_request, write_sequence)
 
     async def _put_record(self, record: msgspec.Struct, write_sequence: int) -> Digest:
-        return await self._term.blobs.put_record(record, write_sequence, RECORD_TIMEOUT)
+        return await self._term.put_record(record, write_sequence)

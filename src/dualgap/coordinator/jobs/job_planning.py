@@ -197,8 +197,10 @@ async def _can_keep_sums(term: Term, previous: Manifest, plan: Plan) -> bool:
 
 def _can_retire_rows(term: Term, plan: Plan) -> bool:
     """Tell whether the workers have memory for any retired partitions beside the current ones."""
-    partitions = {*plan.partitions, *plan.retired_partitions}
-    required = estimate_dual_bytes(sum(item.summary.row_count for item in partitions))
+    partitions = {
+        (item.identity, item.block_list): item for item in plan.partitions + plan.retired_partitions
+    }
+    required = estimate_dual_bytes(sum(item.summary.row_count for item in partitions.values()))
     available = sum_memory(term.membership.list_available_nodes("worker").values())
     return not plan.retired_partitions or required <= MAX_MEMORY_FRACTION * available
 

@@ -136,8 +136,11 @@ class ReferenceGraph:
         self._blobs = blobs
         # None marks a record whose last read failed.
         self._cache: dict[RecordKey, References | None] = {}
+        self._written_digests: set[Digest] = set()  # Since the last scan began.
 
     def cache_references(self, digest: Digest, record: Dataset | Plan) -> None:
+        """The next scan keeps them, because it may precede the record's commit."""
+        self._written_digests.add(digest)
         self._cache[digest, Dataset] = list_references(
             Dataset(record.specification, record.partitions)
         )
@@ -152,7 +155,7 @@ class ReferenceGraph:
 
     async def find_referenced_blobs(self, root: Root) -> tuple[list[Digest], bool]:
         """Return the blobs that readable records reference, and whether all records were read."""
-        unused_keys = set(self._cache)
+        unused_keys, digests, self._written_digests = set(self._cache), self._written_digests, set()
         level = [list_references(root)]
         visited: dict[RecordKey, References | None] = {}
         referenced: References = {}
@@ -162,7 +165,7 @@ class ReferenceGraph:
             children = await self.read_references(keys, is_needed=lambda key: key not in visited)
             visited.update(children)
             level = list(filter(None, children.values()))
-        digests = {digest for digest, _ in visited}  # A plan changes its type after a round.
+        digests.update(digest for digest, _ in visited)  # A plan changes its type after a round.
         for key in unused_keys:
             if key[0] not in digests:
                 self._cache.pop(key, None)
