@@ -5,10 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from dualgap.runtime.concurrency import (
+    CALLS_PER_SLICE,
     SLICE_WORK,
     SendWindow,
     gather_results,
     get_loop_time,
+    map_in_slices,
     run_blocking,
     run_disk_operation,
     run_in_slices,
@@ -101,3 +103,40 @@ def test_gather_results_is_cancelled_although_a_task_fails_at_the_same_time():
         assert task.cancelled()
 
     asyncio.run(cancel_during_failure())
+
+
+@use_virtual_time
+async def test_map_in_slices_lets_a_request_of_many_iterations_pass():
+    started, release = [], asyncio.Event()
+
+    async def call_node(index):
+        started.append(index)
+        await release.wait()
+        return -index
+
+    task = asyncio.create_task(map_in_slices(call_node, range(400)))
+    for _ in range(25):
+        await asyncio.sleep(0)
+    assert 0 < len(started) <= 3 * CALLS_PER_SLICE
+    await asyncio.sleep(1)
+    assert started == list(range(400))  # No call waits for the end of another.
+    release.set()
+    assert await task == [-index for index in range(400)]
+
+
+@use_virtual_time
+async def test_map_in_slices_cancels_the_other_calls_after_an_error():
+    running = set()
+
+    async def call_node(index):
+        if index == 2 * CALLS_PER_SLICE:
+            raise ValueError(index)
+        running.add(index)
+        try:
+            await asyncio.sleep(60)
+        finally:
+            running.remove(index)
+
+    with pytest.raises(ValueError, match=str(2 * CALLS_PER_SLICE)):
+        await map_in_slices(call_node, range(400))
+    assert not running

@@ -17,7 +17,7 @@ from typing import TextIO
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 # Halves the scheduling weight of a thread.
 NICE_INCREMENT = 3
-YOUNG_OBJECT_COUNT, FULL_COLLECTION_SECONDS = 5000, 60.0
+YOUNG_OBJECT_COUNT, FULL_COLLECTION_SECONDS = 2000, 60.0
 
 
 def configure_allocator(
@@ -101,7 +101,7 @@ async def run_rare_collections() -> None:
     of requests. A larger young generation also keeps the tasks of short calls out of the old one.
     """
     thresholds = gc.get_threshold()
-    gc.set_threshold(YOUNG_OBJECT_COUNT, 2, 2**31 - 1)
+    gc.set_threshold(YOUNG_OBJECT_COUNT, 4, 2**31 - 1)
     try:
         while True:
             await asyncio.sleep(FULL_COLLECTION_SECONDS)

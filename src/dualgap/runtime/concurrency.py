@@ -15,6 +15,8 @@ Steps = Generator[int, None, Result]
 SLICE_WORK = 512
 # A version read needs about 25 iterations of the event loop. An idle one takes 5 microseconds.
 ITERATIONS_PER_SLICE = 8
+# Encoding and sending a request takes 0.1 to 0.3 ms.
+CALLS_PER_SLICE = 8
 # More threads than a server's bulk reads and writes may occupy. Each starts when first needed.
 _DISK_EXECUTOR = ThreadPoolExecutor(10, "dualgap-disk")
 
@@ -100,6 +102,27 @@ async def gather_results(awaitables: Iterable[Awaitable[Result]]) -> list[Result
         if isinstance(error, Exception) and caller.cancelling() > cancellation_count:
             raise asyncio.CancelledError from error
         raise
+
+
+async def map_in_slices(
+    function: Callable[[Item], Awaitable[Result]], items: Iterable[Item]
+) -> list[Result]:
+    """Like gather_results over function(item), for a call to each of hundreds of nodes.
+
+    Starting all calls at once would block the event loop while it encodes and sends them.
+    """
+    lock = asyncio.Lock()
+
+    async def run_slice(part: list[Item]) -> list[Result]:
+        async with lock:
+            await yield_to_requests()
+        return await gather_results(map(function, part))
+
+    values, size = list(items), CALLS_PER_SLICE
+    if len(values) <= size:
+        return await gather_results(map(function, values))
+    parts = (values[start : start + size] for start in range(0, len(values), size))
+    return [result for results in await gather_results(map(run_slice, parts)) for result in results]
 
 
 async def map_concurrently(

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from dualgap.errors import MissingBlobError, UnavailableError
-from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.concurrency import Steps, gather_results, get_loop_time, run_in_slices
 from dualgap.runtime.tasks import CompletionQueue, TaskSet
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
@@ -123,8 +123,14 @@ class HedgedRead:
     ) -> None:
         """is_hedge means that an excluded server may still deliver the ranges."""
         groups: dict[str | None, list[BlobRange]] = {}
-        for item in self._select_unread(ranges):
-            groups.setdefault(self._choose_address(item.blob, excluded), []).append(item)
+
+        def group_ranges() -> Steps[None]:
+            for item in self._select_unread(ranges):
+                is_ranked = item.blob in self._candidates
+                groups.setdefault(self._choose_address(item.blob, excluded), []).append(item)
+                yield 1 if is_ranked else 1 + len(self._server_set.servers) // 4
+
+        await run_in_slices(group_ranges())
         semaphore = asyncio.Semaphore(MAX_CONCURRENT_BATCHES)
 
         async def read_group(address: str | None, group: list[BlobRange]) -> None:

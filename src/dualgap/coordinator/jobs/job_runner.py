@@ -56,7 +56,8 @@ from dualgap.training.planning import find_class_mismatch
 logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 2.0
-MIN_OVERDUE_SECONDS = 0.4
+# An overdue round has every worker probe every server, which a large cluster must do less often.
+MIN_OVERDUE_TICK_COUNT = 8
 MAX_INLINE_DENSE_COUNT = 64
 # After this many consecutive models that passes evaluated only partly, a round waits for all rows.
 MAX_UNEVALUATED_MODEL_COUNT = 4
@@ -122,7 +123,7 @@ class JobRunner:
         # The gap of the model before the head with the head's duals, if its pass has bounded them.
         self._base_gap = math.inf
         # When the round becomes overdue. No measurement shortens the timeouts of the first one.
-        self.overdue_time = term.membership.time + MIN_OVERDUE_SECONDS
+        self.overdue_time = term.membership.time + self._get_overdue_seconds(0.0)
         term.get_elapsed_seconds(job)  # Starts this term's clock for the job.
         self._retired_ids = range(table.current_count, len(table))
         self._start_from(manifest)
@@ -131,6 +132,7 @@ class JobRunner:
         """Return when the job has ended, or has a new plan that needs another runner."""
         retry_seconds, shortage = 0.0, SpaceShortage(self._term)
         try:
+            await self.workers.admit_other_workers()
             while self.job.is_active:
                 await self._wait_for_turn()
                 timer = PhaseTimer(self._term.context.get_monotonic_time)
@@ -139,7 +141,7 @@ class JobRunner:
                     with contextlib.closing(WriteLease(self._term.writer)) as lease:
                         await self._run_round(lease, timer)
                     retry_seconds = 0.0
-                    seconds = max(MIN_OVERDUE_SECONDS, 2 * self._timing.get_round_seconds())
+                    seconds = self._get_overdue_seconds(self._timing.get_round_seconds())
                     self.overdue_time = self._term.membership.time + seconds
                 except StalledJobError:
                     round_number = self.workers.manifest.round
@@ -164,6 +166,9 @@ class JobRunner:
 
     def lacks_memory(self) -> bool:
         return self.workers.lacks_memory() or self._shards.lacks_memory()
+
+    def _get_overdue_seconds(self, round_seconds: float) -> float:
+        return max(MIN_OVERDUE_TICK_COUNT * self._term.get_tick_seconds(), 2 * round_seconds)
 
     async def _wait_for_turn(self) -> None:
         seconds, self.overdue_time = self.overdue_time - self._term.membership.time, math.inf

@@ -10,6 +10,7 @@ from dualgap.errors import DualgapError
 from dualgap.ingest.import_planning import MAX_BLOCKS_PER_PARTITION
 from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.protocol.api import AnnounceBlocks
+from dualgap.runtime.concurrency import yield_to_requests
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.scheduling.stripes import GOLDEN_RATIO, cut_stripes, interleave_indices
@@ -78,6 +79,7 @@ class Preloader:
             for worker in [worker for worker in self._queues if worker not in self._calls]:
                 request = PreloadBlocks(tuple(self._queues.pop(worker)))
                 self._calls[worker] = self._tasks.start_task(self._send_blocks(worker, request))
+                await yield_to_requests()
             # This limits the leader's calls per second like its heartbeats.
             await asyncio.sleep(self._term.membership.get_heartbeat_seconds())
             self._shares = {}

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError
 from dualgap.membership.heartbeats import ListReachableNodes, NodeIdentity
-from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.concurrency import gather_results, map_in_slices
 from dualgap.scheduling.timing import CUT_OFF_DEADLINE_FRACTION
 
 logger = logging.getLogger(__name__)
@@ -122,8 +122,8 @@ class LinkMonitor:
         # A node that only stalls for this long is absent anyway.
         timeout = max(MIN_PROBE_TIMEOUT, absence_seconds, membership.min_absence_seconds)
         start_time = membership.time
-        for result in await gather_results(
-            self._probe_links(source, nodes, timeout) for source, nodes in targets.items()
+        for result in await map_in_slices(
+            lambda item: self._probe_links(*item, timeout), targets.items()
         ):
             for link, is_working in result.items():
                 first_time, seconds = links.pop(link, (start_time, timeout))

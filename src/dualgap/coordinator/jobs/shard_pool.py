@@ -13,7 +13,7 @@ import numpy as np
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import NODE_FAULT_TYPES, MemoryFullError, NotCertifiedError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId, NodeIdentity
-from dualgap.runtime.concurrency import await_with_check, gather_results
+from dualgap.runtime.concurrency import await_with_check, gather_results, map_in_slices
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.timing import Timing
@@ -172,7 +172,7 @@ class ShardPool:
                 self._place_shards()
                 return await self._call_shard(attempt, index, create_request)
 
-        replies = await gather_results(map(call_shard, range(self._shard_count)))
+        replies = await map_in_slices(call_shard, range(self._shard_count))
         self._earlier_calls.append(create_request)
         return replies
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import DualgapError
-from dualgap.runtime.concurrency import gather_results, get_loop_time
+from dualgap.runtime.concurrency import get_loop_time, map_in_slices, yield_to_requests
 from dualgap.runtime.tasks import TaskSet
 from dualgap.training.messages import CacheBlocks, MoveBlocks
 
@@ -24,7 +24,7 @@ class SpareFetcher:
 
     def __init__(self, term: Term, is_busy: Callable[[], bool]) -> None:
         self._term, self._history, self._is_busy = term, term.worker_history, is_busy
-        self._busy_time = get_loop_time()
+        self._busy_time, self._lock = get_loop_time(), asyncio.Lock()
 
     async def run(self) -> None:
         fetches: dict[str, asyncio.Task[None]] = {}
@@ -45,7 +45,7 @@ class SpareFetcher:
     async def _send_moves(self) -> None:
         """The next job needs these blocks, so spare copies wait for them."""
         moves = self._history.moves
-        await gather_results(self._send_request(*item) for item in moves.items())
+        await map_in_slices(lambda item: self._send_request(*item), moves.items())
         moves.clear()
 
     async def _fetch_copies(self, worker_id: str) -> None:
@@ -63,6 +63,8 @@ class SpareFetcher:
                 await asyncio.sleep(POLL_SECONDS)
 
     async def _send_batch(self, worker_id: str) -> None:
+        async with self._lock:
+            await yield_to_requests()  # All workers' fetches begin at once.
         queues = self._history.spare_copies
         if (queue := queues.pop(worker_id, None)) is None:
             return

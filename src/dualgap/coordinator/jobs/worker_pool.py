@@ -19,7 +19,7 @@ from dualgap.errors import (
 )
 from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.membership.liveness import Member
-from dualgap.runtime.concurrency import Notifier
+from dualgap.runtime.concurrency import Notifier, yield_to_requests
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.assignment import BALANCE_TOLERANCE, ROW_COST, BlockAssignment
 from dualgap.scheduling.deadlines import AttemptTimes
@@ -49,6 +49,7 @@ MAX_PERMANENT_ERRORS = 5
 MISSED_ROUNDS = 2
 # The first pass over added rows takes about twice as long, so a share grows in steps.
 MAX_SHARE_INCREASE = 0.45
+WORKERS_PER_SLICE = 32
 
 
 class WorkerPool:
@@ -118,7 +119,12 @@ class WorkerPool:
         # Whether a full server has refused a write since start_round, and the time of that call,
         # advanced by each wait for owners.
         self.has_refused_write, self._round_start_time = False, 0.0
-        self._admit_workers()
+        self._admit_workers(WORKERS_PER_SLICE)
+
+    async def admit_other_workers(self) -> None:
+        """Follows the constructor. Finding the blocks of hundreds of workers takes 0.1 s."""
+        while self._admit_workers(WORKERS_PER_SLICE):
+            await yield_to_requests()
 
     def close(self) -> None:
         """No suspension outlasts a job, so every live worker takes part in the next one."""
@@ -316,10 +322,11 @@ class WorkerPool:
             membership.is_live(member) and member.last_heartbeat_time >= membership.time - seconds
         )
 
-    def _admit_workers(self) -> None:
+    def _admit_workers(self, max_count: int | None = None) -> bool:
+        """Return whether max_count has left some out."""
         membership = self._term.membership
         if self._preferred_ids and not self._count_missing_workers(self._preferred_ids):
-            return
+            return False
         candidates = {
             worker_id: identity
             for worker_id, identity in sorted(membership.list_available_nodes("worker").items())
@@ -329,13 +336,15 @@ class WorkerPool:
             and self._is_live(member := membership.members[worker_id])
             and (member.has_sent_keys or membership.time > FAILOVER_SECONDS)
         }
-        for worker_id in self._select_workers(candidates):
+        worker_ids = self._select_workers(candidates)
+        for worker_id in worker_ids[:max_count]:
             identity = candidates[worker_id]
             self.workers[worker_id], self._needs_plan = identity, True
             keys = membership.members[worker_id].block_keys
             self.scheduler.add_copies(worker_id, find_block_ids(self.table, keys))
             if identity in self._recorded_blocks:  # Its last heartbeat may precede their load.
                 self.scheduler.add_copies(worker_id, self._recorded_blocks.pop(identity))
+        return max_count is not None and len(worker_ids) > max_count
 
     def _count_missing_workers(self, preferred_ids: Collection[str]) -> int:
         """A job on few workers replaces each that is lost, silent, stopping or full."""
