@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from dualgap.errors import FormatVersionError
 from dualgap.migrations.solver_state.five_parts import decode_five_parts
-from dualgap.model.shard_layout import ShardLayout
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.runtime.concurrency import gather_results, map_concurrently, run_blocking
 from dualgap.runtime.tasks import TaskCache
@@ -131,7 +130,7 @@ async def read_shard_weights(
     """Return a shard's features and weights in the WeightIndex digest, or none without digest."""
     index = await blobs.get_record(digest, WeightIndex, RECORD_TIMEOUT) if digest else None
     parts, layout = index.parts if index else (), problem.layout
-    if index and index.stripe_bits and (len(parts), index.stripe_bits) == layout:
+    if index and index.layout == layout:
         parts = (parts[shard_index],)
     return await read_sparse_weights(
         blobs, index, parts, lambda features: layout.find_shards(features) == shard_index
@@ -143,8 +142,8 @@ async def read_dense_weights(blobs: BlobClient, problem: Problem, index: WeightI
     dense_features = problem.dense_features
     missing = set(dense_features) - dict(index.extra_weights).keys()
     parts = index.parts if missing else ()
-    if parts and index.stripe_bits:
-        shards = set(map(ShardLayout(len(parts), index.stripe_bits).find_shards, missing))
+    if parts and index.layout:
+        shards = set(map(index.layout.find_shards, missing))
         parts = tuple(parts[shard] for shard in sorted(shards))
     features, weights = await read_sparse_weights(
         blobs, index, parts, lambda features: np.isin(features, dense_features)

@@ -19,16 +19,19 @@ from dualgap.server.model_files import ModelFiles
 from dualgap.server.model_service import ModelService
 from dualgap.server.shard_host import ShardHost
 from dualgap.server.weight_change_service import WeightChangeService
+from dualgap.server.weight_partitioning import merge_weights, split_weights
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.disk import Disk
 from dualgap.storage.reserving_disk import get_unallocated_byte_count
 from dualgap.training.messages import (
     ApplyStep,
+    MergeWeights,
     OpenShards,
     PullBase,
     PullModel,
     PushUpdate,
     ShardReference,
+    SplitWeights,
     SumUpdates,
 )
 
@@ -71,6 +74,8 @@ class Server:
         for request_type, handler in shard_handlers.items():
             context.router.add_handler(request_type, partial(self._handle_shard_request, handler))
         context.router.add_handler(OpenShards, self._open_shards)
+        context.router.add_handler(SplitWeights, partial(split_weights, self.blobs))
+        context.router.add_handler(MergeWeights, partial(merge_weights, self.blobs))
 
     async def run(self) -> None:
         await gather_results(

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from dualgap.errors import InvalidInputError
 from dualgap.model.objective import Objective
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.model.weight_parts import Batch
 from dualgap.rows.byte_planes import decompress_bytes, encode_planes, merge_planes
 from dualgap.schema.specification import FeatureSpecification
@@ -44,6 +45,11 @@ class WeightIndex(msgspec.Struct, frozen=True, tag="weights"):
     class_labels: tuple[float, float] | None
     extra_weights: tuple[tuple[int, float], ...] = ()
     stripe_bits: int = 0
+
+    @property
+    def layout(self) -> ShardLayout | None:
+        """That of the parts, if it is known."""
+        return ShardLayout(len(self.parts), self.stripe_bits) if self.stripe_bits else None
 
     def get_extra_weights(self, part_index: int | None = None) -> Batch:
         """With part_index, return only those in the stripes of that part."""

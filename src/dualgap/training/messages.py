@@ -8,6 +8,7 @@ import numpy as np
 
 from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId
+from dualgap.model.shard_layout import ShardLayout
 from dualgap.solver.exchange.feature_sets import Announcement
 from dualgap.solver.exchange.selections import ModelQuery, ModelSelection
 from dualgap.solver.parameters import (
@@ -21,6 +22,7 @@ from dualgap.solver.parameters import (
     WorkerReport,
 )
 from dualgap.solver.problem import Problem
+from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import Block, DualGroup, ShardParts
 from dualgap.transport.calls import Request
@@ -239,6 +241,24 @@ class ResendUpdate(Request[None], frozen=True):
     task_id: str
     shard_index: int
     address: str
+
+
+class SplitWeights(Request[tuple[BlobRange, ...]], frozen=True):
+    """Leader to server: store the weights of some parts as one fragment for each shard of layout.
+
+    A fragment has the format of a part.
+    """
+
+    parts: tuple[Digest, ...]
+    layout: ShardLayout
+    write_sequence: int
+
+
+class MergeWeights(Request[Digest], frozen=True):
+    """Leader to server: store the weights of one shard's fragments as a part."""
+
+    fragments: tuple[BlobRange, ...]
+    write_sequence: int
 
 
 class ShardPlan(msgspec.Struct, frozen=True):

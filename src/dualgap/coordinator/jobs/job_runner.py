@@ -14,6 +14,7 @@ from dualgap.coordinator.jobs.job_admission import JobAdmission, estimate_demand
 from dualgap.coordinator.jobs.job_planning import recompute_job_sums, restart_job
 from dualgap.coordinator.jobs.old_versions import SpaceShortage
 from dualgap.coordinator.jobs.shard_pool import ShardPool
+from dualgap.coordinator.jobs.starting_weights import partition_starting_weights
 from dualgap.coordinator.jobs.worker_pool import WorkerPool
 from dualgap.coordinator.state.root_writer import WriteLease
 from dualgap.coordinator.state.term import Term
@@ -76,6 +77,7 @@ async def create_job_runner(term: Term, job: Job, admission: JobAdmission) -> "J
     table = await term.read_block_table(plan)
     slot = term.job_slots.slots[job.options.job_id]
     await admission.admit_job(slot, estimate_demand(plan, manifest, table))
+    job, manifest, plan = await partition_starting_weights(term, job, manifest, plan)
     # Workers cache the blocks whose duals they wrote last, in this job or else in the previous one.
     groups = manifest.groups
     versions = [model.versions[-1] for model in term.writer.root.models.values() if model.versions]
