@@ -196,7 +196,7 @@ def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
     worker_ids, task_count, end_time = create_times([10.0] * 7, 64).plan_backups(
         1.0, 1.0, free_times
     )
-    assert 10 < len(worker_ids) <= 32 and worker_ids == list(free_times)[: len(worker_ids)]
+    assert worker_ids == list(free_times)[:32]
     assert 19 < end_time < 20 and task_count == 10
     assert create_times([], 64).plan_backups(1 / 16, 1 / 16, free_times).task_count == 1
     assert 17 < create_times([10.0] * 43, 64).plan_backups(1.0, 1.0, free_times).end_time < 18

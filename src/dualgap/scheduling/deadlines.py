@@ -318,9 +318,8 @@ class AttemptTimes:
             (max(median, time) + fixed + work * cost / count, count)
             for count, time in enumerate(ordered[: max(1, round(max_count))], 1)
         )
-        # Among these, the workers with copies are preferred, which may be worth half of a task.
-        start_time = ordered[task_count - 1]
-        start_time = max(start_time, min(median, start_time + work * cost / task_count / 2))
+        # Among these, the workers with copies are preferred, because rows are most of the bytes.
+        start_time = max(median, ordered[task_count - 1])
         worker_ids = [key for key, time in free_times.items() if time <= start_time]
         worker_ids.sort(key=free_times.__getitem__)
         end_time = max(end_time, ordered[0] + statistics.median(self._timing.backup_seconds or [0]))
