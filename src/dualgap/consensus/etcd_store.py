@@ -11,9 +11,10 @@ from dualgap.consensus.metadata import OPERATION_TIMEOUT, REPLICA_COUNT
 from dualgap.errors import ForeignClusterError, UnavailableError
 from dualgap.runtime.concurrency import gather_results, get_loop_time
 from dualgap.runtime.tasks import CompletionQueue, TaskSet
+from dualgap.storage.server_health import HedgeTimer
 
 KEY_PREFIX = b"dualgap/"
-HEDGE_DELAY = 0.15
+MIN_HEDGE_DELAY, MAX_HEDGE_DELAY = 0.15, OPERATION_TIMEOUT / 2
 
 
 def _encode_bytes(value: bytes) -> str:
@@ -54,10 +55,13 @@ def create_read_transaction(key: str) -> Message:
 
 
 class EtcdStore:
-    """Sends to the member that answered last, and to the next one after each HEDGE_DELAY.
+    """Sends to the member that answered last, and to the next one after each hedge delay.
 
     A write can therefore be applied twice, or late. That is harmless for swap_value with values
     that never repeat; put_value and delete_value are only used for node discovery.
+
+    Each loser closes its connection, so the next hedge needs a TLS handshake. The delay grows with
+    the latency and after timeouts, because those handshakes would keep slow members overloaded.
     """
 
     def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
@@ -65,6 +69,7 @@ class EtcdStore:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._gateway = EtcdGateway(tls)
         self._preferred_index = 0
+        self._hedge_timer = HedgeTimer(MIN_HEDGE_DELAY)
         self._store_id: str | None = None
 
     async def read_store_id(self) -> str:
@@ -159,16 +164,16 @@ class EtcdStore:
         """
         deadline = get_loop_time() + OPERATION_TIMEOUT
         first_index = self._preferred_index
-        indices: dict[asyncio.Task[Message], int] = {}
+        attempts: dict[asyncio.Task[Message], tuple[int, float]] = {}  # Member index, start time.
         failure_count = 0
         cause = "no member replied"
         with TaskSet() as tasks:
             calls: CompletionQueue[Message] = CompletionQueue(tasks)
             while (timeout := deadline - get_loop_time()) > 0:
-                index = (first_index + len(indices)) % len(self._endpoints)
+                index = (first_index + len(attempts)) % len(self._endpoints)
                 call = self._call_member(self._endpoints[index], method, body, timeout)
-                indices[calls.start_task(call)] = index
-                while task := await calls.poll_task(HEDGE_DELAY):
+                attempts[calls.start_task(call)] = index, get_loop_time()
+                while task := await calls.poll_task(min(MAX_HEDGE_DELAY, self._hedge_timer.delay)):
                     try:
                         reply = task.result()
                     except UnavailableError as error:
@@ -177,8 +182,10 @@ class EtcdStore:
                         if failure_count < len(self._endpoints):
                             break  # The first failures cause a failover without delay.
                     else:
-                        self._preferred_index = indices[task]
-                        return reply, len(indices)
+                        self._preferred_index, start_time = attempts[task]
+                        self._hedge_timer.record_latency(get_loop_time() - start_time)
+                        return reply, len(attempts)
+        self._hedge_timer.record_latency(MAX_HEDGE_DELAY / 2)
         cause = f"etcd is unavailable after timeout={OPERATION_TIMEOUT} s: {cause}"
         raise await self._create_outage_error(cause)
 
