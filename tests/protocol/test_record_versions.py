@@ -1,8 +1,9 @@
 import pytest
 
 from dualgap.errors import FormatVersionError
-from dualgap.protocol.records import BlockList, Dataset, Root
+from dualgap.protocol.records import BlockList, BlockReference, Dataset, Root
 from dualgap.schema.specification import FeatureSpecification
+from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.records import FORMAT_VERSION, decode_record, encode_record
 
 
@@ -18,6 +19,15 @@ def test_rewritten_records_have_a_raised_version_and_earlier_versions_are_read(r
 
 def test_unchanged_record_stays_readable_by_earlier_releases():
     assert encode_record(BlockList(()))[0] == 1
+
+
+def test_block_list_of_an_import_has_the_bytes_of_release_0_4_0():
+    """Otherwise importing a file again would not restore the list that its versions reference."""
+    block_list = BlockList((BlockReference(BlobRange("a", 0, 1, "b"), 1, 1),), (1,), "d")
+    assert encode_record(block_list) == (
+        b"\x01\x83\xa6blocks\x91\x96\x94\xa1a\x00\x01\xa1b\x01\x01\xc0\x00\x00"
+        b"\xabrow_digests\x91\x01\xaadictionary\xa1d"
+    )
 
 
 def test_root_has_a_version_that_coordinators_up_to_0_3_0_refuse():

@@ -356,8 +356,8 @@ def _create_reference(
     reference = BlockReference(location, row_count, nonzero_count, row_filter, block.key)
     if row_count == source_row_count:
         return replace(reference, row_filter=None) if row_filter == ALL_ROWS else reference
-    blob = conditions_blob if has_conditions else ""
-    return replace(reference, source_row_count=source_row_count, conditions_blob=blob)
+    row_filter = replace(row_filter, conditions_blob=conditions_blob if has_conditions else "")
+    return replace(reference, source_row_count=source_row_count, row_filter=row_filter)
 
 
 def _summarize_selection(rows: Rows, label_index: int) -> RowTotals:

@@ -31,8 +31,6 @@ class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False, omi
 
     source_key is set if the block belongs to another block list, and is the key that it has there.
     source_row_count is its row count there, if row_filter omits rows.
-    conditions_blob is a ConditionList with the conditions of row_filter, which can be long. Release
-    0.4.0 stored them in each row_filter instead.
     """
 
     location: BlobRange
@@ -41,7 +39,11 @@ class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False, omi
     row_filter: RowFilter | None = None
     source_key: int = 0
     source_row_count: int = 0
-    conditions_blob: Digest = ""
+
+    @property
+    def conditions_blob(self) -> Digest:
+        """As a field, it would change the encoding, and so the digest, of every block list."""
+        return self.row_filter.conditions_blob if self.row_filter else ""
 
 
 class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):

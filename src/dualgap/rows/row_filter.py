@@ -37,12 +37,14 @@ class RowFilter(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Keeps the rows that have a label and meet all conditions. Extra labels are indexed from 1.
 
     sampling has the classes of label 0 and the rate at which its negatives were kept, by which
-    their weights are divided.
+    their weights are divided. In a block list, conditions_blob is a ConditionList that replaces
+    conditions, which can be long. Release 0.4.0 stored them in each filter instead.
     """
 
     label_index: int = 0
     conditions: tuple[Condition, ...] = ()
     sampling: tuple[ClassLabels, float] | None = None
+    conditions_blob: str = ""
 
     def list_key_fields(self) -> tuple[object, ...]:
         """Return what the keys of blocks hash, which for a stored filter must never change."""

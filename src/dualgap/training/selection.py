@@ -109,5 +109,6 @@ def _has_key(keys: set[bytes], column_type: str | None, value: bytes) -> bool:
 
 
 def compute_selection_key(partition: Partition, row_filter: RowFilter | None) -> Digest:
-    fields = partition.identity, partition.block_list, row_filter
+    selector = row_filter and (row_filter.label_index, row_filter.conditions, row_filter.sampling)
+    fields = partition.identity, partition.block_list, selector
     return compute_digest(msgspec.msgpack.encode(fields))
