@@ -1,13 +1,25 @@
 """Equal paths name one file only in one import directory, whichever workers list it."""
 
+import contextlib
+
 import pytest
 
 from dualgap.client.datasets import worker_listings, worker_sources
 from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.protocol.import_decision import ImportRules, decide_import
+from dualgap.protocol.records import FilePath
 from tests.files.object_stores import bucket as bucket
 from tests.helpers import wait_until
-from tests.ingest.support import format_rows, omit_workers, start_worker_disks, write_rows
+from tests.ingest.memory_partitions import MemoryPartitions
+from tests.ingest.support import (
+    format_rows,
+    omit_workers,
+    start_worker_disks,
+    write_content,
+    write_rows,
+)
 from tests.ingest.uri_workers import uri_workers as uri_workers
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 OVERWRITE = {"replace": False, "overwrite": True}
 
@@ -94,3 +106,37 @@ def test_shared_file_has_the_directory_key_of_each_mount(disks, monkeypatch):
     write_shared_file(6)
     with omit_workers("a"):
         assert disks.import_files(**OVERWRITE) == [6]
+
+
+@pytest.mark.parametrize(
+    "changed_count",
+    [10, pytest.param(200, marks=mark_known_issue("path-in-another-import-directory"))],
+)
+def test_correction_on_a_disk_that_returns_under_other_names_is_not_added(disks, changed_count):
+    write_rows(disks / "a/logs/hour-1", 200)
+    assert disks.import_files(**OVERWRITE) == [200]
+    lines = format_rows(200).splitlines(True)[changed_count:]
+    lines += format_rows(changed_count + 1).splitlines(True)
+    write_content(disks / "b/logs/hour-1", b"".join(reversed(lines)))
+    with omit_workers("a"), contextlib.suppress(ConflictError):
+        disks.import_files(**OVERWRITE)
+    if len(row_counts := disks.list_row_counts()) > 1:
+        assert changed_count == 200
+        raise KnownIssueError(f"row_counts={row_counts}")
+
+
+@mark_known_issue("path-in-another-import-directory")
+def test_overwrite_keeps_the_partition_of_another_shared_file_system():
+    """Both have one mount path and root inode, and so one directory_key."""
+    store = MemoryPartitions()
+    stored, file = (
+        store.write_partition(
+            "hour-1",
+            range(start, start + 50),
+            paths=(FilePath("hour-1", (), node_ids, str(start), directory_key=1, is_shared=True),),
+        )
+        for start, node_ids in ((0, ("a", "b")), (50, ("c", "d")))
+    )
+    with contextlib.suppress(ConflictError):
+        if decide_import([stored], [file], (), (), ImportRules(overwrite=True)).deleted:
+            raise KnownIssueError("the partition of the workers a and b is deleted")

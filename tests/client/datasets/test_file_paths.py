@@ -1,11 +1,13 @@
 """A path means the file that it names now, for --overwrite and for `dataset delete`."""
 
+import contextlib
 import shutil
 
 import pytest
 
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
 from tests.ingest.support import format_rows, write_content, write_rows
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 class Logs:
@@ -148,6 +150,15 @@ def test_link_to_unrelated_rows_deletes_nothing(logs, keeps_target):
     assert logs.import_path("logs") == [10, 11]
     assert logs.delete_path("logs/hour/part") == [11]
     assert logs.delete_path("logs/hour/part") == []
+
+
+@mark_known_issue("overwrite-deletes-predecessor")
+def test_link_to_the_next_table_of_the_same_keys_deletes_nothing(logs):
+    for day in 1, 2:
+        logs.publish_rows(day, "".join(f"{key >> day & 1} {key}:1\n" for key in range(99)).encode())
+        with contextlib.suppress(ConflictError):
+            if len(logs.import_path("logs", overwrite=True)) < day:
+                raise KnownIssueError("the table of day 2 has replaced that of day 1")
 
 
 def test_deletion_does_not_follow_the_former_target_of_a_link(logs):
