@@ -22,7 +22,7 @@ and the pattern backtracked into digits. `--window` then deleted real rows, with
 | A part must belong to the date, by its other words or by its position. Beyond the names of 0.4.0, it is added only for a missing unit that the resolution needs | Adding every name with a unit, which [joined other dates' hours and removed features](bugs/bug-unrelated-time-partitions.md) |
 | An epoch outside 1991 to 2049 is invalid only if most cells are doubtful | Refusing each: one device with a wrong clock would stop an hourly import. A comparison with the present would make rows depend on a clock |
 
-.NET ticks read as 1990, `YYMMDDHHMMSS` as 1978, and `YYMMDDHHMM` as 2052, which gave those bounds. `DDMMYYYYHHMMSS` of the first two days of a month still passes as milliseconds, as does `YYMMDDHHMM` before April 2025 as seconds.
+.NET ticks read as 1990, `YYMMDDHHMMSS` as 1978, and `YYMMDDHHMM` as 2052, which gave those bounds. `DDMMYYYYHHMMSS` needed [its own check](bugs/bug-ambiguous-times-are-guessed.md). `YYMMDDHHMM` before April 2025 still passes as seconds.
 
 ## Wrong guesses
 

@@ -140,6 +140,7 @@ def test_texts_have_the_same_time_alone_and_together(tmp_path, suffix):
         (f"dt=2024-01-30/ts={HOUR}", "ts", HOUR, ("dt",)),
         ("dt=2024-01-31/hour=3/load_date=2024-02-05", "dt", HOUR, ("load_date",)),
         ("y=2024/m=01/d=31/h=03", "y,m,d,h", HOUR, ()),
+        ("p=2024-01-31/load_date=2024-02-05/hr=3", "p,hr", HOUR, ("load_date",)),
         ("dt=2024-01-31/hour=2024-01-31T03", "dt", HOUR, ()),
         ("dt=2024-01-31/campaign=2019/hour=3", "hour", HOUR, ("campaign",)),
         ("year=2024/dt=2024-01-31/hour=3", "hour", HOUR, ("year",)),
@@ -231,6 +232,8 @@ def test_order_of_named_parts_has_no_meaning(tmp_path):
         ("a_date=2024-01-31/b_date=2024-02-05/hour=3", "a_date", "may have the rows' hour"),
         ("year=2024/month=02/day=01/hour=3/dt=2024-01-31", "dt", "may have the rows' hour"),
         ("a_date=2024-01-31/b_date=2024-02-05/hour=3", "hour", "any of 'a_date', 'b_date'"),
+        ("a_date=2024-01-31/b_date=2024-01-31/hour=3", "hour", "any of 'a_date', 'b_date'"),
+        ("p=2024-01-31/load_date=2024-02-05/hr=3", "hr", "any of 'p', 'load_date'"),
         ("year=2024/month=03/day_of_week=6", "year", "no part has the day"),
         ("run_date=2024-02-05/y=2024/m=01/d=31/h=03", "h", "valid year, month and day"),
         ("run_date=2024-02-05/yy=2024/m=01/d=31/h=03", "h", "any of 'run_date', 'yy'"),
@@ -455,3 +458,17 @@ def test_durations():
     for text in "168", "0h", "-1h", "0.5s", "1M", "1y", "h":
         with pytest.raises(InvalidInputError, match=r"--window .* such as 72h"):
             parse_duration("--window", text)
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("text", ["01012024035958", "02122024235959123", "01312024000000"])
+def test_digits_with_the_year_after_the_day_are_no_epoch(tmp_path, suffix, text):
+    path = write_table(tmp_path / f"a.{suffix}", ts=[text if suffix == "csv" else int(text)] * 2)
+    with pytest.raises(InvalidInputError, match="may be DDMMYYYYHHMMSS"):
+        read_times(path)
+
+
+def test_epochs_of_an_hour_that_start_like_such_digits_are_read(tmp_path):
+    milliseconds = 1_012_024_000_000 + 1000 * np.arange(3600)
+    expected = (milliseconds // 3_600_000 * 3600).tolist()
+    assert read_times(write_table(tmp_path / "a.csv", ts=milliseconds)) == expected

@@ -95,7 +95,8 @@ def _list_time_partitions(
     candidates = _list_date_candidates(partitions, name)
     lists = [_complete_date(partitions, key, name, required_unit) for key in candidates]
     times = {_assemble_partitions(partitions, names) for names in lists}
-    if len(times) > 1:
+    # Dates that agree in the first file may differ in later ones.
+    if len(times) > 1 or (times != {None} and len({frozenset(names) for names in lists}) > 1):
         listed = format_names([key for key in partitions if key in candidates])
         raise InvalidInputError(
             f"the date of the time column {quote_text(name)} may be in any of {listed}; "
@@ -161,8 +162,7 @@ def _list_date_candidates(partitions: Mapping[str, str], name: str) -> list[str]
     named = [key for key in dates if split_name(key)[0] is not None]
     plain = _select_nearest(partitions, [key for key in named if _has_words(key, ())], name)
     nearest = _select_nearest(partitions, dates, name)
-    alternatives = named if set(nearest) <= set(named) else dates
-    others = plain or [key for key in alternatives if _is_above(partitions, key, name)]
+    others = plain or [key for key in dates if _is_above(partitions, key, name)]
     return list(dict.fromkeys(nearest + others))
 
 

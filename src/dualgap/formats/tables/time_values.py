@@ -22,6 +22,8 @@ MAX_LATER_EPOCH_SECONDS = 1e10
 # A number that starts with 19 or 20 is a date, unless it may be an epoch of the 2030s.
 COMPACT_DIGIT_COUNTS, EPOCH_DIGIT_COUNTS = (8, 12, 14, 17, 20, 23), (10, 13, 16, 19)
 MIN_AMBIGUOUS_SECONDS = 1_900_000_000
+# DDMMYYYYHHMMSS and MMDDYYYYHHMMSS of January, as milliseconds, end here.
+MAX_YEAR_LAST_SECONDS = 1_320_000_000
 HOUR_DIGIT_COUNT, SECOND_DIGIT_COUNT = len("YYYYMMDDHH"), len("YYYYMMDDHHMMSS")
 YEAR_BOUNDS = np.array([(19 * 10**power, 21 * 10**power) for power in range(6, 22)], float).ravel()
 
@@ -93,7 +95,7 @@ def convert_time_numbers(
     they and the dates are most of numbers, the column has another encoding, and they are invalid.
     """
     seconds = _divide_by_units(numbers)
-    if ((seconds >= PLAUSIBLE_SECONDS[0]) & (seconds < MIN_AMBIGUOUS_SECONDS)).all():
+    if ((seconds >= MAX_YEAR_LAST_SECONDS) & (seconds < MIN_AMBIGUOUS_SECONDS)).all():
         return seconds
     max_seconds = PLAUSIBLE_SECONDS[1] if is_first_import else MAX_LATER_EPOCH_SECONDS
     is_doubtful = (seconds < PLAUSIBLE_SECONDS[0]) | (seconds >= max_seconds)
@@ -111,9 +113,27 @@ def convert_time_numbers(
             seconds[is_selected] = np.where(is_date, dates, seconds[is_selected])
         else:
             is_doubtful[is_selected] = is_date
+    is_doubtful |= find_year_last_times(numbers)
     if 2 * (date_count + is_doubtful.sum()) > len(numbers):
         seconds[is_doubtful] = np.nan
     return seconds
+
+
+def find_year_last_times(numbers: NDArray[Any]) -> NDArray[np.bool_]:
+    """Tell which may be DDMMYYYYHHMMSS or MMDDYYYYHHMMSS without its leading zero.
+
+    A fraction of 3 or 6 digits may follow. These have the digit counts of epochs.
+    """
+    flags = np.zeros(len(numbers), bool)
+    for divisor in 1, 10**3, 10**6:
+        is_selected = (numbers >= 10**12 * divisor) & (numbers < min(10**13 * divisor, 2**63 - 1))
+        digits = (numbers[is_selected] // divisor).astype(np.int64)
+        second_field, year = digits // 10**10 % 100, digits // 10**6 % 10**4
+        is_date = (second_field >= 1) & (second_field <= 31)
+        is_date &= (year >= PLAUSIBLE_YEARS[0]) & (year < PLAUSIBLE_YEARS[1])
+        is_clock = (digits // 10**4 % 100 < 24) & (digits // 100 % 100 < 60) & (digits % 100 < 60)
+        flags[is_selected] = is_date & is_clock
+    return flags
 
 
 def _divide_by_units(numbers: NDArray[Any]) -> Seconds:
