@@ -8,12 +8,15 @@ import os
 import random
 import shutil
 from collections import Counter
+from types import SimpleNamespace
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 import pyarrow.csv
 
 from dualgap import ReadOptions
+from dualgap.client.datasets import imports
 from dualgap.errors import InvalidInputError
 from tests.ingest.import_rules import CLIENT
 from tests.ingest.support import download_rows, report_history, write_content
@@ -363,3 +366,27 @@ class EventLogs:
         except InvalidInputError:
             return self.check_rows()
         raise AssertionError("retry: a consumed stream was accepted")
+
+
+class LiveEventLogs(EventLogs):
+    """The client's clock is at the end of the true hour, so it can tell a wrong date."""
+
+    def run_steps(self):
+        clock = SimpleNamespace(time=lambda: START + 3600 * (self.hour + 1))
+        with mock.patch.object(imports, "time", clock):
+            super().run_steps()
+
+    def add_file_with_wrong_clock(self):
+        """Up to three windows of full files stay for some hours."""
+        first = self.hour + self.random.choice([24, 120, 10_000])
+        hours = range(first, first + self.random.randint(2, 3 * self.window))
+        for hour in hours:
+            self.write_rows(f"logs/ahead-{hour}.csv", self.create_rows([hour], 300, False))
+        for _ in range(3):
+            self.import_logs(is_exact=False)
+            self.write_hour()
+        paths = [f"logs/ahead-{hour}.csv" for hour in hours]
+        self.client.delete_partitions(self.disks.dataset, list(map(self.locate_file, paths)))
+        for path in paths:
+            (self.root / path).unlink()
+        self.import_logs()

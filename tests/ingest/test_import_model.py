@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.ingest.event_log_model import EventLogs
+from tests.ingest.event_log_model import EventLogs, LiveEventLogs
 from tests.ingest.import_model import ArbitraryChanges, HourlyOperation
 
 
@@ -23,5 +23,12 @@ def test_hourly_operation_is_never_refused(disks, seed):
 @pytest.mark.parametrize("seed", range(6))
 def test_window_has_its_true_rows_after_any_incident(disks, seed):
     model = EventLogs(disks, seed)
+    model.run_steps()
+    assert model.counts["accepted"]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_live_window_has_its_true_rows_after_any_incident(disks, seed):
+    model = LiveEventLogs(disks, seed)
     model.run_steps()
     assert model.counts["accepted"]
