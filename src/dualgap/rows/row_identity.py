@@ -51,7 +51,7 @@ class OverlapKeys(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     is_diverse means that unrelated rows have an equal row_sum only by a collision of hashes.
     The anchors of edge windows omit the lengths of runs. feature_anchors hash only features.
-    row_samples has the low 32 bits of the lowest SAMPLED_ROW_COUNT row hashes, except repeated ones.
+    row_samples has the low 32 bits of the lowest SAMPLED_ROW_COUNT hashes, except repeated ones.
     """
 
     row_sum: int
@@ -189,6 +189,7 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
     digests = kernels.accumulate_digests(row_hashes)
     first_indices = kernels.find_first_distinct(row_hashes, DIVERSE_ROW_COUNT)
     runs = kernels.list_runs(row_hashes, feature_hashes)
+    samples, end_anchors = kernels.sample_windows(runs)
     sketch = RowSketch(
         rows.row_count,
         int(digests[-1]),
@@ -198,7 +199,8 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
         np.column_stack([row_hashes[first_indices], first_indices.astype(np.uint64)]),
         runs[: WINDOW_RUN_COUNT + 1].copy(),
         runs[-TAIL_RUN_COUNT:].copy(),
-        *kernels.sample_windows(runs),
+        samples,
+        end_anchors,
         _count_lowest_rows(row_hashes),
     )
     return sketch, digests
