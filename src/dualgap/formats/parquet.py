@@ -88,6 +88,7 @@ def open_file(
 class ParquetSource(Source):
     _used_names: list[str]
     _encoded_names: Sequence[str] = ()  # The columns that are read as dictionaries.
+    _get_scanned_file: Callable[[], Any] | None = None
 
     def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request)
@@ -180,8 +181,24 @@ class ParquetSource(Source):
                             "files cannot be concatenated, so pass the parts as separate files"
                         )
 
+    @contextlib.contextmanager
+    def _share_scanned_file(self) -> Iterator[None]:
+        """Open at most one file for all scans, because each opening converts the whole schema."""
+        with contextlib.ExitStack() as stack:
+            file = open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT)
+            self._get_scanned_file = functools.cache(functools.partial(stack.enter_context, file))
+            try:
+                yield
+            finally:
+                self._get_scanned_file = None
+
+    def _open_scanned_file(self) -> contextlib.AbstractContextManager[Any]:
+        if self._get_scanned_file:
+            return contextlib.nullcontext(self._get_scanned_file())
+        return open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT)
+
     def _scan_column(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
-        with open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
+        with self._open_scanned_file() as file:
             for batch in file.iter_batches(batch_size, None, [self._fields[name].name], False):
                 yield batch[0]
 
@@ -225,9 +242,13 @@ class TableParquetSource(TableSource, ParquetSource):
 
     def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request, metadata, arrow_schema)
-        known = request.known_specification
         self._has_values: dict[str, bool] = {}
         self._placeholders: dict[str, list[str]] = {}
+        with self._share_scanned_file():
+            self._resolve_schema(request, arrow_schema)
+
+    def _resolve_schema(self, request: ReadRequest, arrow_schema: Any) -> None:
+        known = request.known_specification
         names = self._list_columns(arrow_schema)
         if request.hashing_version >= FIRST_TYPED_VERSION:
             inferred_types = request.options.inferred_types or ()
@@ -316,7 +337,7 @@ class TableParquetSource(TableSource, ParquetSource):
         ]
         if not fields:
             return set()
-        with open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
+        with self._open_scanned_file() as file:
             stored_names = [field.name for field in fields]
             batch = next(file.iter_batches(SAMPLE_ROW_COUNT, None, stored_names, False), None)
         columns = (self._flatten_column(field, batch[field.name]) for field in fields if batch)
@@ -343,7 +364,7 @@ class TableParquetSource(TableSource, ParquetSource):
                     empty_names.add(other)
             if name in self._has_values:
                 return
-        self._has_values = dict.fromkeys(empty_names, False) | self._has_values
+        self._has_values |= dict.fromkeys(empty_names.difference(self._has_values), False)
 
     def is_nested(self, name: str) -> bool:
         return self._nesting.is_nested(name)

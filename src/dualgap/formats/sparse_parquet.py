@@ -158,8 +158,10 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         stored = options.dataset_specification
         if not stored or stored.target_columns or options.label_column:
             return {}
-        for name, field in self._fields.items():
-            if name not in self._used_names and not pa.types.is_nested(field.type):
+        with self._share_scanned_file():
+            for name, field in self._fields.items():
+                if name in self._used_names or pa.types.is_nested(field.type):
+                    continue
                 with contextlib.suppress(InvalidInputError):  # The column has no numbers.
                     batches = (convert_numbers(cells, name) for cells in self._scan_column(name))
                     present = filter(len, (batch[~np.isnan(batch)] for batch in batches))

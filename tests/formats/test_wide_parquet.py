@@ -9,12 +9,9 @@ import pytest
 
 from dualgap.formats import parquet
 from tests.formats.comparison import read_file
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 
-@pytest.mark.parametrize(
-    "infers_roles", [False, pytest.param(True, marks=mark_known_issue("wide-parquet-is-quadratic"))]
-)
+@pytest.mark.parametrize("infers_roles", [False, True])
 def test_parquet_file_is_not_opened_for_each_float_column(tmp_path, infers_roles):
     """Each opening converts the schema of all columns."""
     names, path = tuple(f"c{index}" for index in range(200)), tmp_path / "wide.parquet"
@@ -22,6 +19,4 @@ def test_parquet_file_is_not_opened_for_each_float_column(tmp_path, infers_roles
     options = {} if infers_roles else {"numeric_columns": names}
     with mock.patch.object(parquet, "open_file", wraps=parquet.open_file) as open_file:
         assert read_file(path, feature_count=2**20, **options).row_count == 2
-    assert open_file.called
-    if open_file.call_count > len(names) / 10:
-        raise KnownIssueError(f"{open_file.call_count=} for column_count={len(names)}")
+    assert 0 < open_file.call_count <= len(names) / 10
