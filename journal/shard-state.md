@@ -86,4 +86,4 @@ would have shifted nearly all shards: every server would read its states, and ev
 A new leader still starts from the default.
 
 Two reads were quadratic in an audit or in a warm start without sums, found by reading the code. Each shard read all parts of the starting weights, and now reads its own if the layouts are equal.
-Each shard's audit read the manifest and the plan, which a worker now reads once. A warm start that changes the number of shards still reads all parts for each shard.
+Each shard's audit read the manifest and the plan, which a worker now reads once. A warm start from another layout [first stores a copy in its own](bugs/bug-every-shard-reads-a-loaded-model.md).

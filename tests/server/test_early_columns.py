@@ -5,14 +5,11 @@ import asyncio
 import pytest
 
 from dualgap.errors import UnavailableError
-from dualgap.protocol import api
-from dualgap.protocol.records import JobOptions
 from dualgap.server.shard_host import ShardHost
 from dualgap.solver.shard.state import COLUMNS_PART
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import compute_digest
-from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import Scenario
+from tests.server.support import run_simulated_jobs
 
 
 @pytest.mark.parametrize("is_first_write_refused", [False, True])
@@ -38,16 +35,8 @@ def test_columns_are_written_before_the_step(monkeypatch, is_first_write_refused
         counts.append([item.count(stored.parts[COLUMNS_PART]) for item in (earlier_writes, writes)])
         return stored
 
-    async def run_job():
-        await wait_until(lambda: states[-1].datasets)
-        options = JobOptions("job", "model", ("window",), gap=1e-3)
-        await simulation.client.send_change(api.SubmitJob(options))
-        await wait_until(lambda: states[-1].find_job("job").state == "certified")
-
     monkeypatch.setattr(BlobClient, "put_blob", put_blob)
     monkeypatch.setattr(ShardHost, "sum_updates", sum_updates)
     monkeypatch.setattr(ShardHost, "apply_step", apply_step)
-    simulation = Simulation(Scenario(0, activities=(), read_seconds=50.0))
-    states = simulation.history.states
-    simulation.run_scenario(run_job)
+    run_simulated_jobs()
     assert counts[0] == [1, 1 + is_first_write_refused]

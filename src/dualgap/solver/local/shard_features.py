@@ -27,7 +27,7 @@ from dualgap.solver.local.scans import Limbs
 # more threads than such parts, passing the GIL tripled the time.
 _PASS_THREAD_FEATURE_COUNT = 2**12
 # The same for a scan's sets, weights and updates, whose kernels do more for each feature.
-SCAN_THREAD_FEATURE_COUNT = 2**10
+SCAN_THREAD_FEATURE_COUNT = 2**11
 _STRIPE_LOOKAHEAD, _BIT_GROUP_SIZE = 4, 4
 # Returns the ascending positions of a numbering's features in a shard, and their ranks.
 ListShard = Callable[[int], tuple[Indices, Indices]]
