@@ -47,7 +47,8 @@ MIN_REPORTED_FRACTION, MIN_TYPICAL_WORK = 0.1, 0.5
 # Until then, so does the progress of most owners, after this fraction or time of their rows.
 MIN_TYPICAL_PROGRESS, MIN_TYPICAL_SECONDS = 0.5, 2.0
 # Among fewer owners, backup tasks cost a pass more than omitted rows, unless it may end the job.
-MIN_BACKUP_PASS_OWNER_COUNT = 16
+# That ends once this many passes of a job have taken partial work: further ones cost rounds.
+MIN_BACKUP_PASS_OWNER_COUNT, MAX_PARTIAL_PASS_COUNT = 16, 2
 
 
 class Deadlines(NamedTuple):
@@ -79,6 +80,7 @@ class AttemptTimes:
     work has each owner's relative to the median. owner_count includes the owners without a selected
     block. job_counts has the number of other jobs and operations of each worker that has had more
     than the rest, which multiplies its time. With needs_all_rows, any pass has backup tasks.
+    partial_pass_count is that of the job so far.
     """
 
     def __init__(
@@ -88,19 +90,21 @@ class AttemptTimes:
         work: Mapping[str, float],
         owner_count: int,
         needs_all_rows: bool = False,
+        partial_pass_count: int = 0,
     ) -> None:
         self._attempt, self._timing = attempt, timing
         self._work, self._owner_count = work, owner_count
-        parameters, is_large = (
-            attempt.request.parameters,
-            owner_count >= MIN_BACKUP_PASS_OWNER_COUNT,
+        parameters = attempt.request.parameters
+        prefers_backups = (
+            owner_count >= MIN_BACKUP_PASS_OWNER_COUNT
+            or partial_pass_count >= MAX_PARTIAL_PASS_COUNT
         )
         needs_all_rows |= bool(parameters.probes) or parameters.resets_metric
         self._may_omit_rows = attempt.request.phase == "pass" and not needs_all_rows
         self._race_limit = max(MIN_RACE_LIMIT, int(MAX_RACED_FRACTION * owner_count))
         # A fixed sigma holds only for the number of owners that it was chosen for.
         self.allows_backups = attempt.request.phase != "pass" or (
-            (is_large or needs_all_rows) and not parameters.proximal.sigma
+            (prefers_backups or needs_all_rows) and not parameters.proximal.sigma
         )
         count = sum(len(group.block_ids) for part in attempt.groups.values() for group in part)
         self._selected_fraction = (

@@ -61,6 +61,25 @@ def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experimen
     assert not experiment.evicted_ids
 
 
+def test_backup_tasks_replace_partial_work_after_two_partial_passes(experiment):
+    def delay_model(source, target, name):
+        is_model = (target, name) == ("worker-0", "PullModelReply")
+        return 0.15 * (is_model and experiment.states[-1].jobs[-1].round_count + 2 in slow_rounds)
+
+    async def run_job():
+        await experiment.run_job("job", gap=1e-6)
+        replies = {request.round: reply for request, reply in experiment.list_attempts("worker-0")}
+        assert all(0 < replies[item].completed_fraction < 0.5 for item in slow_rounds[:2])
+        tasks = [request for _, request, _ in experiment.calls if isinstance(request, RunTask)]
+        assert {task.attempt.round for task in tasks} & {*slow_rounds} == {slow_rounds[2]}
+        assert not any(task.attempt.parameters.probes for task in tasks)
+
+    slow_rounds = [4, 7, 10]
+    experiment.cluster.bus.rules.append(delay_model)
+    experiment.slow_down_worker(lambda round_count: round_count + 1 in slow_rounds)
+    experiment.simulation.run_scenario(run_job)
+
+
 def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
     def slow_down_workers(source, target, name):
         if name == "RunAttempt" and experiment.states[-1].jobs[-1].round_count == 3:

@@ -23,6 +23,8 @@ from dualgap.training.messages import Phase, RunAttempt
 # After this many consecutive attempts without an owner's report, no pass omits its rows. The
 # statistics count as that many, because rows that the first pass omits cost two rounds.
 MAX_MISSED_COUNT = 2
+# A pass counts as partial if an owner has reported less than this fraction of its rows.
+MAX_PARTIAL_FRACTION = 0.5
 OwnedBlocks = Mapping[str, tuple[int, ...]]
 
 
@@ -39,6 +41,7 @@ class AttemptRunner:
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
         self._notifications = TaskSet()
         self._missed_counts = Counter[str]()
+        self._partial_pass_count = 0
         # The base of the last pass, and the owners without a complete result in it.
         self._late_ids: dict[Digest, list[str]] = {}
 
@@ -130,7 +133,9 @@ class AttemptRunner:
         median = statistics.median_low(work.values() or [1.0])
         work = {key: value / median for key, value in work.items()}
         is_starved = any(self._missed_counts[key] >= MAX_MISSED_COUNT for key in attempt.groups)
-        times = AttemptTimes(attempt, self._timing, work, len(owned), is_starved)
+        times = AttemptTimes(
+            attempt, self._timing, work, len(owned), is_starved, self._partial_pass_count
+        )
         self._pool.has_backup_pass = attempt.request.phase == "pass" and times.allows_backups
         runner = TaskRunner(
             self._term,
@@ -145,6 +150,8 @@ class AttemptRunner:
         seconds = await runner.run_tasks(self._late_ids.get(base, ()) if is_evaluation else ())
         if attempt.request.phase == "pass":
             self._late_ids = {base: list(filter(attempt.list_missing_blocks, attempt.groups))}
+            fractions = (report.completed_fraction for report in attempt.reports.values())
+            self._partial_pass_count += min(fractions, default=1.0) < MAX_PARTIAL_FRACTION
         if not is_evaluation:
             missed_ids = attempt.groups.keys() - attempt.reports
             count = MAX_MISSED_COUNT if attempt.request.phase == "statistics" else 1
