@@ -23,3 +23,10 @@ cooperation from the holder, but moves the data away from the path that backups 
 
 **What remains.** Pausing the child itself, as freezing a whole container does, still blocks commits if it is writing. So does
 a disk that hangs. Both are an outage of the only copy of the store.
+
+**Two further attempts**, both as prototypes. A small write holds the lock for about 0.07 ms, so a freeze rarely meets it.
+
+| Attempt | Result |
+|---|---|
+| Break the frozen writer's locks by replacing the lock file and the `-shm` file | A swap succeeded during the freeze. When the writer resumed, it overwrote that swap in the log, and a new connection read the old root |
+| A store without locks, in which `link` creates the file of each revision | 0.04 ms per swap, and no writer can block another. But once old revisions are deleted, a writer that resumes can create one again, so each swap needs a second check. It would also replace the file that backups and the recovery procedures use, and need a migration. It was not built |
