@@ -18,4 +18,4 @@ The imports exceed the aim of at most 5% more time, although their ranges overla
 A first import of 800 Parquet files of 1,000 rows took 4.1 to 4.2 s instead of 3.3 on a loaded machine, before the [presence tables](feature-presence.md) were added.
 A profile put about 70% of the added time into `_find_first_values` of `formats/parquet.py`, which reads each column of each file to see whether it has a value. The footer's null counts could answer that without a read.
 
-The journal of each correction has its own cost. The largest for training are in [pass-order.md](pass-order.md): a pass over eight dictionaries takes 12% to 17% longer, and a streamed one 17% to 30%.
+The journal of each correction has its own cost. The largest for training are in [pass-order.md](pass-order.md): a pass over eight dictionaries takes 12% to 17% longer, and a streamed one 17% to 30%. [Recoded copies](surviving-copies.md#several-dictionaries) have since removed the former, on workers with spare memory.

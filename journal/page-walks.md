@@ -74,6 +74,6 @@ A row's prefetches are already a short burst, so its time is the number of misse
 | Idea | Estimate |
 |---|---|
 | Buckets in the pass | A step must see the earlier ones, so a window needs a gather, a search for repeated features and a scatter: about 40 ns per entry, against 25 to 55 now |
-| Ranked copies that survive a refresh, by shifting their ranks in place | Copies take a large pass from 1,110, 1,232, 1,013 to 865, 904, 771. Shifting costs about 100, but could run during the statistics' commit. Removed blocks would have to free their part of the copies |
+| Ranked copies that survive a refresh, by shifting their ranks in place ([built later](surviving-copies.md)) | Copies take a large pass from 1,110, 1,232, 1,013 to 865, 904, 771. Shifting costs about 100, but could run during the statistics' commit. Removed blocks would have to free their part of the copies |
 | Adjacent records for the 2^20 most frequent uncoded features | They have 35% of the uncoded entries, so about 140 of 900 |
 | A lock for each bucket instead of atomic additions | Up to 85 of the statistics' 735 |

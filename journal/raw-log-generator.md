@@ -54,7 +54,7 @@ The roofline's constants are prototypes and estimates for a bit-packed row forma
 | Constant | Source |
 |---|---|
 | Import, 1,700 ns and 57 bytes per row | Prototypes: 1,280 to read and hash raw Parquet, and 330 to encode. 50 to validate is estimated |
-| Round, 270 ns per row | Estimates of 190 for the pass and 80 for the evaluation |
+| Round, 270 ns per row | Estimates of 190 for the pass and 80 for the evaluation. [Measured random accesses](surviving-copies.md#the-limit-of-a-pass) have since raised it to 353 |
 | 39 ns per touched feature; 40 per feature | Prototypes of applying, encoding and adding; an estimate of the shard step |
 | Bytes of rounds and statistics, and memory | Estimates for workers that exchange only their own features |
 | 7 rounds cold, and 1 warm | The cold job at 4e9 rows; one pass over all rows is the least that certifies |

@@ -38,7 +38,7 @@ and 442, 469 and 528 with it. On the logs, whose shared records are rarely in an
 
 In the fourth run (Zen 3) a refresh's pass took 18 s, and the cold job's 11 to 12.6 s on ranked copies. The copies take about 6 s there, and a worker was idle for about as long between its last backup task and the model.
 So a worker with 2^25 features now makes them in that time. It abandons them if a model or an attempt arrives before half are made. The peak memory is then that of a cold job, in every refresh.
-By calculation this saves 2 to 4 s, and costs about 15 core-seconds more than it saves. **It was not timed alone.**
+By calculation this saves 2 to 4 s, and costs about 15 core-seconds more than it saves. **It was not timed alone.** Copies that [survive a refresh](surviving-copies.md) have since replaced it.
 
 | Alternative | Why not |
 |---|---|
