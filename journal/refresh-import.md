@@ -1,6 +1,7 @@
 # The import and the planning of a refresh
 
 A refresh imports 9.1e7 rows in 8 Parquet files of 1.4 GB, into a window of 1,344 partitions and 160,000 blocks. Its budget, with the job's planning, is 6 s.
+[import-fixed-costs.md](import-fixed-costs.md) continues this for 4,032 partitions.
 
 ## At the target size, before these changes
 
