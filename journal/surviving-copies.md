@@ -84,8 +84,8 @@ So on this machine the misses of the shared records are only 60 ns of a pass on 
 ## Huge pages
 
 With 2.8e8 features, the records, the square sums, the bitmap and the copies had them for 99% or more. What lacks them is the heap, with 2.4 GB of models, sets and updates, which are read in order.
-That was a fifth to a third of a worker's anonymous memory in the runs above, so it may explain the third of [run 4](target-size.md). This machine had no fault that fell back to small pages, and that run had 700 to 2,000 on each worker.
-A refresh now allocates no large array, where the copies took 4,400 huge pages. `MADV_COLLAPSE` was not tried, because there was nothing to collapse.
+That was a fifth to a third of a worker's anonymous memory in the runs with copies, so it may explain the third of [run 4](target-size.md). This machine had no fault that fell back to small pages, and that run had 700 to 2,000 on each worker.
+A refresh at the target size now allocates about 140 huge pages, for its bitmap and its shift, where the copies took 4,400 more. `MADV_COLLAPSE` was not tried, because there was nothing to collapse.
 
 ## What remains
 
@@ -95,7 +95,7 @@ A refresh now allocates no large array, where the copies took 4,400 huge pages. 
 |---|---|---|---|---|---|---|
 | 0.3 | 2.6 to 2.9 | 2.5 to 2.8 | 0.4 | 13 | 5.5 to 6.3 | 2.9 to 3.0 |
 
-The first five follow the push of the statistics, and take about 2.5 s of the wait for the model. The last two must visit every feature. Tables of blocks and duals took under 0.1 s with 2,500 blocks.
+The first five follow the push of the statistics, and take about 2.5 s of the wait for the model. The last two must visit every feature. Tables of blocks and duals took about 0.1 s on the eighth, with 2,500 blocks.
 
 | Idea | Why not |
 |---|---|
