@@ -5,7 +5,7 @@
 At the target size, the median worker's steps took 14 to 15 s in a refresh, and 6 to 11 s on the cold job's ranked copies. Any change of a worker's blocks discarded the copies.
 A worker with 2^25 features [made them again](worker-round.md#ranked-copies-in-idle-time) while it pulled the model, and a smaller one ran its pass without them.
 
-All figures are CPU time on 4 cores of an Emerald Rapids virtual machine with 300 MB of shared L3 cache, at load averages of 10 to 90. **None is from separate machines**, where a miss and a first touch cost more.
+All figures are CPU time on 4 cores of an Emerald Rapids virtual machine with 300 MB of shared L3 cache, at load averages of 10 to 90. Only one paragraph below is from separate machines.
 
     python -m benchmarks.retrain worker --rows=1050000000 --features=134217728 --threads=4 --worker-options=--memory-limit=4GB --stages=cold,refresh,refresh
     python -m benchmarks.retrain worker --rows=640000000 --features=50000000 --threads=1 --worker-options=--memory-limit=3700MB --stages=cold,refresh,refresh
@@ -24,6 +24,9 @@ Core-seconds in the second refresh, in three alternating runs of 8e58e4e6 and of
 
 The large worker had time to finish its copies here, so its steps are unchanged. **The small one uses the same CPU time, but a second of it moves from the steps into its wait for the model.**
 Its anonymous memory grows by its rows, which it no longer maps.
+
+**On separate machines, small workers showed no clear gain.** The median steps of a refresh took 4.5 s on 400 workers with these changes, and 4.5 and 4.8 s on 48 other workers without them. The shift took 0.85 s on one profiled worker.
+A cold job's steps took about 3.6 s in both runs. Locally, three probes of the certificate add 50 to 75 ns to a row's 300 to 350, and a second dictionary in 1 of 168 blocks at most 25, so the probes probably explain that difference.
 
 ## What was built
 
