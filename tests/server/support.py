@@ -6,9 +6,9 @@ from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
 
-def run_simulated_jobs(warm_start_count=0):
+def run_simulated_jobs(warm_start_count=0, **settings):
     """Certify a cold job, and then that many warm starts."""
-    simulation = Simulation(Scenario(0, activities=(), read_seconds=50.0))
+    simulation = Simulation(Scenario(0, activities=(), read_seconds=50.0, **settings))
     states = simulation.history.states
 
     async def run_job(name, is_warm):

@@ -41,7 +41,8 @@ def test_tasks_share_a_bounded_number_of_decoding_threads(monkeypatch):
 
     monkeypatch.setattr(shard_exchange, "run_blocking", run_blocking)
     features = create_feature_set(np.arange(3, dtype=np.uint32), np.zeros(0, np.uint32))
-    context = SimpleNamespace(thread_count=THREAD_COUNT, network=SimpleNamespace(call=call_server))
+    network = SimpleNamespace(call=call_server)
+    context = SimpleNamespace(thread_count=THREAD_COUNT, network=network, get_monotonic_time=float)
     request = SimpleNamespace(
         attempt_id=(1, 1),
         name_shard=str,

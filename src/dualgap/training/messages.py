@@ -133,6 +133,7 @@ class WorkerResult(msgspec.Struct, frozen=True, tag=True):
     None if no dual changed. An evaluation stages nothing.
     evaluated_block_ids are the blocks that it completed, in any phase. phase_seconds covers the
     whole task, and its entry "pass" is the time for completed_fraction of the selected rows.
+    slow_servers has the addresses of those that have delayed its pull.
     """
 
     attempt_id: AttemptId
@@ -145,6 +146,7 @@ class WorkerResult(msgspec.Struct, frozen=True, tag=True):
     phase_seconds: dict[str, float] = {}
     traffic: dict[str, int] = {}
     sent_byte_count: int = 0
+    slow_servers: tuple[str, ...] = ()
 
 
 class TransferFailure(msgspec.Struct, frozen=True, tag=True):
@@ -174,6 +176,7 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
 
     model_digest identifies the shards' model in the manifest base, unless that is not stored.
     parent_id is the attempt whose step gave those shards, or else the id of their OpenShards.
+    parent_seconds have passed since the leader requested that step.
     """
 
     attempt_id: AttemptId
@@ -191,6 +194,7 @@ class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     timeout: float
     model_digest: Digest | None = None
     parent_id: AttemptId = (0, 0)
+    parent_seconds: float = 0.0
 
     @property
     def is_evaluation(self) -> bool:
@@ -269,7 +273,7 @@ class ShardPlan(msgspec.Struct, frozen=True):
 
 
 class OpenShards(Request[None], frozen=True):
-    """Leader to server: load its shards of a base that no step of this job's runner has given.
+    """Leader to server: load those of its shards that it has not computed in the last step.
 
     Nobody waits for the reply. Without this, all servers would read the manifest and the plan
     from three.

@@ -226,6 +226,7 @@ class WorkerJob:
                 "touched_features": store.count_features(),
             },
             sent_byte_count=self._context.network.sent_byte_count,
+            slow_servers=self._exchange.pop_slow_servers(),
         )
 
     def _has_model(self, request: RunAttempt) -> bool:

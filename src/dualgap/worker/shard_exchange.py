@@ -12,6 +12,7 @@ from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import Notifier, gather_results, has_task_failed, run_blocking
 from dualgap.runtime.tasks import TaskSet
+from dualgap.scheduling.slow_servers import PullReplies
 from dualgap.solver.exchange.feature_sets import MAX_INLINE_FEATURE_COUNT, Announcement, FeatureSet
 from dualgap.solver.exchange.selections import (
     ChecksumError,
@@ -55,12 +56,19 @@ class ShardExchange:
         # The attempt whose step gives the prefetched models, and each shard's address and pull.
         self._prefetch_id: AttemptId | None = None
         self._prefetches: list[tuple[str, asyncio.Task[SelectedModel | None]]] = []
+        self._prefetch_replies = PullReplies()
+        self._slow_servers: set[str] = set()
         self._traffic = {"model_bytes": 0, "feature_set_bytes": 0}
 
     def pop_traffic(self) -> dict[str, int]:
         """Return the bytes of the pulls since the last call."""
         traffic, self._traffic = self._traffic, dict.fromkeys(self._traffic, 0)
         return traffic
+
+    def pop_slow_servers(self) -> tuple[str, ...]:
+        """Return the addresses of those that have delayed a pull since the last call."""
+        addresses, self._slow_servers = self._slow_servers, set()
+        return tuple(sorted(addresses))
 
     def is_prefetching(self, request: RunAttempt) -> bool:
         """Tell whether the last prefetch was for the base of request."""
@@ -74,12 +82,15 @@ class ShardExchange:
                 await asyncio.wait([prefetches[index][1]])
 
         if self.is_prefetching(control.request):
-            prefetches = self._prefetches
+            prefetches, replies = self._prefetches, self._prefetch_replies
+            wait_time = self._context.get_monotonic_time()
             await gather_results(
                 control.call_shard(index, partial(wait_for_prefetch, index))
                 for index, (_, task) in enumerate(prefetches)
                 if not task.done()
             )
+            step_seconds = control.request.parent_seconds
+            self._slow_servers.update(replies.list_slow_servers(wait_time, step_seconds))
         return self._find_base(control.request)
 
     async def pull_models(
@@ -97,7 +108,9 @@ class ShardExchange:
         async def pull_shard(index: int, address: str) -> SelectedModel:
             async def send_query(query: ModelQuery) -> ModelSelection:
                 call = PullBase(request.attempt_id, request.name_shard(index), query)
-                return await self._context.network.call(address, call, request.timeout)
+                reply = await self._context.network.call(address, call, request.timeout)
+                self._record_reply(replies, address, reply)
+                return reply
 
             model = await self._pull_model(
                 send_query,
@@ -119,11 +132,13 @@ class ShardExchange:
         request, base = control.request, self._find_base(control.request)
         is_temporary |= self.is_temporary and request.phase != "pass"
         known: list[SelectedModel | None] = [None] * len(sets) if is_temporary else self._models
+        replies, wait_time = PullReplies(), self._context.get_monotonic_time()
         with TaskSet() as tasks:
             pulls = [tasks.start_task(get_model(index)) for index in range(len(sets))]
             if apply_models and is_large(sets):
                 tasks.start_task(_apply_arrivals(pulls, sets, apply_models))
             models = await gather_results(pulls)
+        self._slow_servers.update(replies.list_slow_servers(wait_time))
         if request.model_digest not in (None, compute_model_digest(item.key for item in models)):
             raise InternalError(f"the shards do not have the model of manifest {request.base}")
         return models
@@ -143,7 +158,9 @@ class ShardExchange:
         async def pull_shard(index: int, known: SelectedModel | None) -> SelectedModel | None:
             async def send_query(query: ModelQuery) -> ModelSelection | None:
                 call = PullModel(request.attempt_id, request.name_shard(index), query, timeout)
-                return await self._context.network.call(addresses[index], call, timeout)
+                if reply := await self._context.network.call(addresses[index], call, timeout):
+                    self._record_reply(replies, addresses[index], reply)
+                return reply
 
             with suppress(DualgapError):
                 return await self._pull_model(
@@ -154,6 +171,7 @@ class ShardExchange:
         request, addresses, timeout = control.request, control.addresses, control.request.timeout
         self._find_base(request)
         self._tasks.cancel_tasks()
+        self._prefetch_replies = replies = PullReplies()
         pulls = [self._tasks.start_task(pull_shard(*item)) for item in enumerate(self._models)]
         self._prefetch_id = request.attempt_id
         self._prefetches = list(zip(addresses, pulls, strict=True))
@@ -168,6 +186,11 @@ class ShardExchange:
         if not all(await gather_results(map(push_slice, range(len(updates))))):
             raise UnavailableError(f"attempt {control.request.attempt_id} is closed")
         control.updates = updates
+
+    def _record_reply(self, replies: PullReplies, address: str, reply: ModelSelection) -> None:
+        byte_count = reply.count_bytes()
+        replies.record_reply(address, self._context.get_monotonic_time(), byte_count)
+        self._traffic["model_bytes"] += byte_count
 
     def _find_base(self, request: RunAttempt) -> Sequence[SelectedModel]:
         """Unless the models are the base of request, the prefetched ones replace them."""
@@ -213,7 +236,6 @@ class ShardExchange:
             reply = await send_pull()
         if reply is None:
             return None
-        self._traffic["model_bytes"] += reply.count_bytes()
         try:
             return await self._run_codec(
                 is_long and not is_temporary, partial(pull.decode_reply, reply)

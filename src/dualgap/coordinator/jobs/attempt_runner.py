@@ -91,6 +91,7 @@ class AttemptRunner:
             timeout=timing.get_transfer_timeout(),
             model_digest=self._shards.model_digest,
             parent_id=self._shards.parent_id,
+            parent_seconds=get_time() - self._shards.last_call_time,
         )
         if not request.is_evaluation:
             blocks = {pool.workers[worker_id]: owned_blocks[worker_id] for worker_id in groups}
@@ -101,6 +102,7 @@ class AttemptRunner:
             self._add_unowned_blocks(attempt, owned_blocks, block_ids)
         times = await self._run_tasks(attempt, owned_blocks, costs)
         self._record_failures(attempt)
+        self._shards.record_pulls(attempt)
         pool.finish_attempt(attempt, times)
         is_incomplete = phase == "statistics" and attempt.has_missing_blocks()
         if is_incomplete or (attempt.tasks and not attempt.included):

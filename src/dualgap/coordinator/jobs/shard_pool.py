@@ -16,6 +16,7 @@ from dualgap.membership.heartbeats import AttemptId, NodeIdentity
 from dualgap.runtime.concurrency import await_with_check, gather_results, map_in_slices
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.job_slots import JobSlot
+from dualgap.scheduling.slow_servers import SlowServers
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.exchange.selections import compute_model_digest
 from dualgap.solver.shard.state import WEIGHTS_PART
@@ -95,6 +96,7 @@ class ShardPool:
         self._earlier_calls: list[RequestFactory[Any]] = []
         self._call_seconds = np.zeros(problem.shard_count)
         self._slow_servers: list[NodeIdentity] = []
+        self._slow_pulls = term.slow_servers.setdefault(model, SlowServers())
         # The time until which this job avoids each server that has returned an error to it.
         self._exclusion_end_times: dict[str, float] = {}
         # The servers that were cut off when they got shards, because the job needs their memory.
@@ -103,6 +105,7 @@ class ShardPool:
         self._last_step: tuple[AttemptId, Sequence[ShardParts]] = (0, 0), ()
         self._base: object = None
         self._notifications = TaskSet()
+        self.last_call_time = term.context.get_monotonic_time()
         # The fields of RunAttempt.
         self.model_digest: Digest | None = None
         self.parent_id: AttemptId = (0, 0)
@@ -110,10 +113,16 @@ class ShardPool:
     def assign_servers(self, manifest: Manifest) -> None:
         """Prepare an attempt whose base is manifest."""
         self._suspend_slow_servers()
-        self._place_shards()
+        if manifest.round != 1:  # A refresh ends with its next pass, which would not repay a move.
+            self._slow_pulls.readmit_servers()
+        server_count = len(self._term.membership.list_available_nodes("server"))
+        for server_id in self._slow_pulls.exclude_servers(server_count):
+            logger.warning("server_avoided model=%s server=%s", self._model, server_id)
         self._moved_indices, self._earlier_calls = set(), []
+        self._place_shards()
+        moved_indices, self._moved_indices = sorted(self._moved_indices), set()
         if self._base == (base := (manifest.round == 0, manifest.shards)):
-            return
+            return self._open_shards(moved_indices)
         self._references = [
             ShardReference.create(manifest.plan, index, parts, manifest.round)
             for index, parts in enumerate(manifest.shards)
@@ -121,7 +130,9 @@ class ShardPool:
         keys = (parts[:WEIGHTS_PART] for parts in manifest.shards)
         self.model_digest = compute_model_digest(keys) if all(manifest.shards) else None
         (attempt_id, shards), self._base = self._last_step, base
-        self.parent_id = attempt_id if shards == manifest.shards else self._open_shards()
+        has_step = shards == manifest.shards
+        self.parent_id = attempt_id if has_step else self._term.create_id()
+        self._open_shards(moved_indices if has_step else range(self._shard_count))
 
     def get_servers(self) -> ShardServers:
         return self._addresses
@@ -153,6 +164,15 @@ class ShardPool:
                 )
                 self._exclusion_end_times[node_id] = membership.time + seconds
 
+    def record_pulls(self, attempt: Attempt) -> None:
+        """An evaluation has the models of the last pass, so it shows nothing."""
+        if attempt.reports and not attempt.request.is_evaluation:
+            ids = {server.address: server.node_id for server in self._servers}
+            reports = (report.slow_servers for report in attempt.reports.values())
+            self._slow_pulls.record_attempt(
+                [[ids[address] for address in item if address in ids] for item in reports]
+            )
+
     def record_step(self, attempt_id: AttemptId, shards: Sequence[StoredShard]) -> None:
         self._last_step = attempt_id, tuple(shard.parts for shard in shards)
         for server, shard in zip(self._servers, shards, strict=True):
@@ -172,19 +192,20 @@ class ShardPool:
                 self._place_shards()
                 return await self._call_shard(attempt, index, create_request)
 
+        self.last_call_time = self._term.context.get_monotonic_time()
         replies = await map_in_slices(call_shard, range(self._shard_count))
         self._earlier_calls.append(create_request)
         return replies
 
-    def _open_shards(self) -> AttemptId:
-        request_id, network = self._term.create_id(), self._term.context.network
+    def _open_shards(self, indices: Sequence[int]) -> None:
         shards, timeout = defaultdict(list), self._timing.get_transfer_timeout()
-        for server, reference in zip(self._servers, self._references, strict=True):
-            shards[server.address].append(reference)
+        for index in indices:
+            shards[self._servers[index].address].append(self._references[index])
         for address, references in shards.items():
-            request = OpenShards(request_id, self._plan, tuple(references))
-            self._notifications.start_task(network.call(address, request, timeout))
-        return request_id
+            request = OpenShards(self.parent_id, self._plan, tuple(references))
+            self._notifications.start_task(
+                self._term.context.network.call(address, request, timeout)
+            )
 
     async def _call_shard(
         self, attempt: Attempt, index: int, create_request: RequestFactory[Reply]
@@ -250,8 +271,12 @@ class ShardPool:
         }
         if 2 * len(preferred) < len(available):  # The fault was not that of the excluded servers.
             end_times.clear()
-        elif not find_shard_shortage(self._problem, preferred.values()):
-            return preferred
+        else:
+            slow_ids = self._slow_pulls.excluded_ids
+            fast = {key: item for key, item in preferred.items() if key not in slow_ids}
+            for servers in fast, preferred:
+                if servers and not find_shard_shortage(self._problem, servers.values()):
+                    return servers
         if not find_shard_shortage(self._problem, available.values()):
             return available
         # The job needs the memory of the suspended servers too.

@@ -28,6 +28,7 @@ from dualgap.protocol.records import Dataset, Job, JobState
 from dualgap.runtime.tasks import TaskCache
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.scheduling.job_slots import JobSlots
+from dualgap.scheduling.slow_servers import SlowServers
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.training.job_feedback import JobFeedback
@@ -60,6 +61,8 @@ class Term:
         self.worker_history = WorkerHistory()
         # By model, the server id of each shard of its last job.
         self.shard_placements: dict[str, list[str]] = {}
+        # By model, the servers that have delayed its pulls.
+        self.slow_servers: dict[str, SlowServers] = {}
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
         self.job_feedback: dict[str, JobFeedback] = {}
