@@ -269,3 +269,39 @@ Wrong guess: that the suspects of run 3 included the cause. It was a rounding er
 
 1. Has the cascade of backup tasks ended, and how long is the tail?
 2. What remains of the pull, the statistics' step, the planning and the version reads, now that each has been profiled at one node's load?
+
+## The 400 workers, at 5fdbc4fa
+
+`benchmarks.retrain small_workers`: 4e9 raw rows in 4,032 files, 5e7 features and 64 shards. 100 four-core machines had four pinned workers each, with `--memory-limit 3700MB`, beside 64 two-core servers. One run, which took 142 core-hours.
+Four workers were slow throughout, also in the imports, and the cluster was idle for 15 s before a refresh. The figures of 0.4.0 are from a run with the same layout but another generator, whose refreshes had a gap of 5e-5.
+
+| Stage | Seconds | 0.4.0 | Limit | Passes | The first pass's gap | Sent GB of the job |
+|---|---|---|---|---|---|---|
+| Cold job, without the import | **106** | 185 | 50 | 6, and an evaluation | | 262 |
+| Refresh 1 | 53 | 70 to 74 | 12 | 3 | 1.5e-4 | 92 |
+| Refresh 2 | **33** | | | 1 | 8.1e-5 | 44, against 78 |
+| Refresh 3 | **69** | | | 3, and an evaluation | 1.25e-4 | 109 |
+| Audit, which matched | 56 | 73 | | | | 71 |
+
+| Step of refresh 2 | Start | 50% | 90% | Last | Computing | System | Network | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|
+| Import, on 24 workers | 2.2 | 5.2 | 6.9 | 7.6 | 57% | 17% | 8% | 17% | A slower machine |
+| Loading the new blocks' list | 12.3 | 0.3 | 0.6 | 0.7 | 2% | 5% | 3% | 89% | The leader |
+| Statistics | 13.2 | 1.4 | 3.8 | 6.5 | 41% | 10% | 11% | 38% | Its pull from one slow server |
+| Servers' step | 19.6 | 1.0 | 1.1 | 1.4 | 42% | 25% | 27% | 6% | That server |
+| Pass | 21.4 | 7.4 | 8.9 | 10.7 | 68% | 9% | 7% | 15% | That server, and then a slower machine |
+| Servers' step | 32.1 | 0.3 | 0.3 | 0.6 | 22% | 17% | 43% | 17% | |
+
+1. **The cascade has ended.** A pass raced 4 to 17 owners, and repeated at most 7 tasks in a refresh. It closed after 10 to 15 s, instead of 38 to 42.
+2. **Two refreshes missed their certificate**, and their second pass hardly improved the dual. These logs have 80 rows per feature, ten times as many as at the target size.
+3. **Every pull waited for one server**, whose machine spent twice as long in the system as in the server, while the median server was mostly idle. [Its shard now moves](slow-servers.md).
+
+Wrong guess: that the pull's tail was the congestion of all servers.
+
+## Questions for run 6
+
+The ranked copies, the coded models and the scheduler have changed, and none has met 1,024 shards on real links, 2.8e8 features on a worker, or 100 readers. Run 2 has shown that fewer workers do not predict them.
+
+1. How long is a refresh, and does one pass still certify it?
+2. Do the copies survive a refresh within 32 GB, and does the audit match?
+3. Do the readers finish with the certificate, although they start later?
