@@ -23,6 +23,8 @@ This changes the thresholds of [shares.md](shares.md). A model tester found the 
 A fixed limit on silence was not an option: one of 10 s had evicted workers with 130 million rows, whose reloads then stalled others. Their estimated pass of about 7 s now gives at least 14 s.
 Two failed probes in a row would have been simpler than a duration, but take a small job beyond its two deadlines. That was calculated, not run.
 
+With short rounds, a worker that received nothing then took 2.02 deadlines in one seed of `test_reassignment.py`. Its repeated heartbeat, a second after the first, had ended its silence. Only a heartbeat that follows a reply does that now, or readmits it.
+
 ## Results
 
 In the simulator, with 150 workers, estimated passes of 4 s and requests that take 20 s, 45 workers failed 1 s into a round. A cut-off connection failed after 5 s, as with TCP.

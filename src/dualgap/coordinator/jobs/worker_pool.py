@@ -334,6 +334,7 @@ class WorkerPool:
             and identity not in self._failed_workers
             and not self._is_cut_off(worker_id)
             and self._is_live(member := membership.members[worker_id])
+            and (worker_id not in self._evicted_ids or _receives_replies(member))
             and (member.has_sent_keys or membership.time > FAILOVER_SECONDS)
         }
         worker_ids = self._select_workers(candidates)
@@ -414,7 +415,8 @@ class WorkerPool:
             return self._evict_worker(worker_id, "it has sent no report for a deadline", True)
         is_stalled = membership.time < member.last_heartbeat_time + self._timing.pass_seconds
         if is_stalled or self._is_live(member):
-            self._needs_plan |= self._silence_end_times.pop(worker_id, None) is not None
+            if _receives_replies(member):
+                self._needs_plan |= self._silence_end_times.pop(worker_id, None) is not None
             self._needs_plan |= member.load.is_stopping and bool(self.shares.get(worker_id))
         elif worker_id not in self._silence_end_times:
             end_time = member.last_answered_time + self._timing.get_silence_seconds()
@@ -556,6 +558,11 @@ class WorkerPool:
                 logger.info("blocks_loaded workers=%d", len(self.workers))
             if self._has_unowned_blocks or not self.scheduler.list_handover_owners():
                 self.changes.notify_waiters()
+
+
+def _receives_replies(member: Member) -> bool:
+    """A worker that receives nothing repeats its heartbeat once, and then appears to be live."""
+    return member.last_answered_time == member.last_heartbeat_time
 
 
 def _prefer_workers(
