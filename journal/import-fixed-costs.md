@@ -51,6 +51,18 @@ Each cell has alternating runs. "Before" is 8e58e4e6. The later runs include the
 Segments, row digests, sketches, summaries, presence tables and the dictionary have the same bytes as before. That comparison also showed that a new field of `BlockReference`
 had changed the digest of every block list, because msgspec writes all fields of an array-like struct. It is now a field of `RowFilter`.
 
+## Parsing while the files are hashed
+
+With the changes above, three refreshes on 400 workers took 8.9 to 10.4 s. The first part started after 1.4 to 2.2 s, the median file took 4.6 to 5.5 s and the last 6.3 to 7.6, and the end took 0.6.
+In two of them, every worker waited 0.55 and 1.4 s for the slowest hash, which read its file from the disk. I had dismissed this overlap, because hashing took 0.1 s in the page cache.
+
+The dictionary and the block size depend on which files are new, and only the digests tell. So the client guesses that files under new paths are new, and starts the first third of their parts.
+A part is used only if its whole plan, apart from the digests, equals the final one. There is no guess if a stored partition has a file's row count, as after a move, or if two files have one name and row count.
+A wrong guess costs a third of the parsing, and leaves blobs to the garbage collector. The last part starts after the hash, so its check for a modification still covers the hash.
+
+Locally, with the file evicted from the page cache, sampling began 0.06 to 0.08 s after the listing instead of 0.17 to 0.23. The gain on separate machines is not measured.
+Each table above 8 MiB costs one more request, and a worker one more process.
+
 ## What failed, or was not built
 
 | Option | Result |
@@ -59,7 +71,6 @@ had changed the digest of every block list, because msgspec writes all fields of
 | No thread of Arrow, or no read buffer | Within the noise. I had blamed them for the gain above |
 | Hashing each distinct integer once | Half of a batch's ids are distinct, so I estimate 2.5%, and a loss for unique ids |
 | The footer's null counts instead of `_find_first_values` | pyarrow aborts the process for corrupt column metadata unless a read has checked it, and the counts include neither NaN nor empty text. A first import of small files thus remains slower than in 0.4.0 |
-| Parsing while the file is hashed | Describing took 0.11 to 0.35 s on separate machines. The dictionary and the block size depend on which files are new, so both would be guesses |
 | Recognizing an unchanged local file by its fingerprint, as for objects | A command that names the whole directory hashes every unexpired file: 4.6 s for the small files above. But a write through a memory map need not change a file's times, so a correction could be skipped |
 
 ## What stands in the way

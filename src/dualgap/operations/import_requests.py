@@ -68,12 +68,11 @@ class ListWorkerFiles(Request[ChunkedListing | None], frozen=True):
 
 
 class DescribeWorkerFiles(Request[list[SourceDescription] | None], frozen=True):
-    """With defers_chunks, HashWorkerFile completes the descriptions that have unhashed chunks."""
+    """HashWorkerFile completes the descriptions that have unhashed chunks."""
 
     operation_id: str
     files: list[SourceFile]
     options: ReadOptions
-    defers_chunks: bool = False
 
 
 class HashWorkerFile(Request[bytes | None], frozen=True):

@@ -58,7 +58,7 @@ class ImportDirectory:
         self._directory = None if directory is None else parse_location(directory)
         self._context = context
         self._blobs, self._reader = blobs, BlockReader(blobs)
-        self._pool: ParserPool | None = None
+        self._pools: dict[bool, ParserPool] = {}
         self._operation_count = 0
 
     async def list_files(self, request: ListWorkerFiles) -> ChunkedListing:
@@ -90,7 +90,7 @@ class ImportDirectory:
                 names,
                 request.options,
                 self._count_threads(),
-                defers_chunks=request.defers_chunks,
+                defers_chunks=True,
                 data_files={os.fsencode(file.name): file for file in files if file.lake_file},
             )
             replies = await pool.collect_replies(description_request)
@@ -105,7 +105,7 @@ class ImportDirectory:
 
     async def hash_file(self, request: HashWorkerFile) -> bytes:
         file = self._locate_file(request.file)
-        with self._use_pool() as pool:
+        with self._use_pool(is_hashing=True) as pool:
             hashing = HashFile(file, request.start, request.stop, self._count_threads())
             (digests,) = await pool.collect_replies(hashing)
         return digests
@@ -143,18 +143,21 @@ class ImportDirectory:
         return math.ceil(self._context.thread_count / self._operation_count)
 
     @contextmanager
-    def _use_pool(self) -> Iterator[ParserPool]:
-        """The last operation ends the parsers, and releases the dictionaries."""
+    def _use_pool(self, is_hashing: bool = False) -> Iterator[ParserPool]:
+        """The last operation ends the parsers, and releases the dictionaries.
+
+        Hashing has its own processes, because it waits for the disk while a parser computes.
+        """
         assert self._context.fork_parser is not None
-        process_count = self._context.thread_count
-        self._pool = self._pool or ParserPool(process_count, self._context.fork_parser)
+        pool = ParserPool(self._context.thread_count, self._context.fork_parser)
         self._operation_count += 1
         try:
-            yield self._pool
+            yield self._pools.setdefault(is_hashing, pool)
         finally:
             self._operation_count -= 1
             if not self._operation_count:
-                self._pool.close()
+                for pool in self._pools.values():
+                    pool.close()
                 self._reader = BlockReader(self._blobs)
 
     def _locate_file(self, file: SourceFile) -> SourceFile:

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from dualgap.client.datasets import worker_sources
+from dualgap.client.datasets import worker_parts
 from dualgap.client.datasets.worker_scheduler import WorkerScheduler
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
@@ -77,14 +77,14 @@ async def test_worker_that_falls_behind_gets_the_traffic_fraction_of_a_relay(mon
     async def write_file(blobs, plan, write_part):
         await gather_results(map(write_part, range(plan.source.part_count)))
 
-    monkeypatch.setattr(worker_sources, "write_file", write_file)
+    monkeypatch.setattr(worker_parts, "write_file", write_file)
     fractions, network = defaultdict(list), SimpleNamespace(call=call)
-    connection = SimpleNamespace(network=network, retry_timeout=5.0, blobs=None)
-    files = worker_sources.WorkerFiles(connection, [])
+    connection = SimpleNamespace(network=network, retry_timeout=5.0)
+    parts = worker_parts.WorkerParts(None, WorkerScheduler(connection))
     source = SourceDescription("", "", None, 10**6, 0, part_bounds=tuple(range(161)))
     plan = PartitionPlan(source, "", 1.0, 1, 1)
     await gather_results(
-        files._write_parts([(None, [SimpleNamespace(node_id=name, address=name)])], None, plan)
+        parts.write_parts([(None, [SimpleNamespace(node_id=name, address=name)])], None, plan)
         for name in "abcd"
     )
     server_set = ServerSet((None,) * 8, 3)

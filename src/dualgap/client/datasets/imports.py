@@ -9,6 +9,7 @@ import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -28,11 +29,17 @@ from dualgap.client.datasets.import_lease import RenewedLease, run_with_lease
 from dualgap.client.datasets.partition_repair import PartitionRepair
 from dualgap.client.datasets.renamed_columns import update_column_history
 from dualgap.client.datasets.row_identities import wait_for_row_identities
-from dualgap.client.datasets.sources import Listing, Source, SourceLister, merge_equal_files
+from dualgap.client.datasets.sources import (
+    Listing,
+    Source,
+    SourceLister,
+    guess_new_sources,
+    merge_equal_files,
+)
 from dualgap.client.datasets.table_mirrors import adapt_rules, omit_outdated_partitions
 from dualgap.client.datasets.unlisted_paths import UnlistedPaths
 from dualgap.client.session.connection import Connection
-from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.errors import ConflictError, DualgapError, InvalidInputError
 from dualgap.ingest.copies import find_copies
 from dualgap.ingest.import_planning import (
     PartitionPlan,
@@ -94,7 +101,7 @@ async def import_sources(
     async def run_import(lease: RenewedLease) -> ImportResult:
         await hashing
         await reader.update_digest()
-        planner = _ImportPlanner(connection, lease, reader, list_sources, options)
+        planner = _ImportPlanner(connection, lease, reader, list_sources, options, tasks)
         # The first plan fills the caches, so that little time lies between a read and the commit.
         result, request = await lease.run_until_expired(planner.plan_import())
         estimate = tasks.start_task(run_blocking(_add_estimates, result, request.specification))
@@ -155,9 +162,10 @@ class _ImportPlanner:
         reader: DatasetReader,
         list_sources: SourceLister,
         options: ImportOptions,
+        tasks: TaskSet,
     ) -> None:
         self._connection, self._lease, self._name = connection, lease, reader.name
-        self._reader = reader
+        self._reader, self._tasks = reader, tasks
         self._list_sources, self._options = list_sources, options
         self._listing: Listing | None = None
         self.listed_specification: FeatureSpecification | None = None
@@ -345,10 +353,28 @@ class _ImportPlanner:
             )
         ):
             recallable = stored if self._recalls_files else ()
-            self._listing = await self._list_sources(specification, expired_keys, recallable)
+            listing = await self._list_sources(specification, expired_keys, recallable)
+            if listing.complete_listing:
+                with TaskSet() as tasks:
+                    completion = tasks.start_task(listing.complete_listing())
+                    with suppress(DualgapError):  # The final plan repeats any error.
+                        await self._prefetch_parts(listing.sources, stored)
+                    listing = await completion
+            self._listing = listing
             self.listed_specification, self._listed_import_count = specification, import_count
             self._listed_owners = owners
         return self._listing
+
+    async def _prefetch_parts(self, sources: Sequence[Source], stored: Sequence[Partition]) -> None:
+        """Start parsing while the workers hash the files, which leaves their cores idle."""
+        new = guess_new_sources(sources, stored)
+        plans = self._plan_partitions(new, stored)
+        if any(plan.source.part_count > 1 for plan in plans.values()):
+            dictionary = self._dictionary or await self._dictionaries.choose_dictionary(
+                stored, [new[index] for index in plans]
+            )
+            for index, plan in plans.items():
+                new[index].prefetch_parts(replace(plan, dictionary=dictionary.digest), self._tasks)
 
     def _plan_partitions(
         self, sources: Sequence[Source], stored: Sequence[Partition]

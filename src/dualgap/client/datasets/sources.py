@@ -1,12 +1,15 @@
 """What an import reads: files on the client or on workers, or matrices."""
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from typing import Any
 
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription
 from dualgap.lake.snapshots import Snapshot
+from dualgap.protocol.file_paths import list_owned_names
 from dualgap.protocol.records import FilePath, Partition
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
+from dualgap.runtime.tasks import TaskSet
 from dualgap.schema.specification import FeatureSpecification
 
 SampleCounter = Callable[[int, int], Awaitable[SampleCounts]]
@@ -19,6 +22,7 @@ class Source:
 
     file_keys has SourceFile.compute_key of each file.
     count_sample(start, row_count) counts the first rows from 0 or from another part bound.
+    prefetch_parts starts work that write_partition uses if its plan differs only in the digests.
     """
 
     description: SourceDescription
@@ -26,6 +30,7 @@ class Source:
     write_partition: Callable[[PartitionPlan, Dictionary], Awaitable[Partition]]
     paths: tuple[FilePath, ...] = ()
     file_keys: tuple[int, ...] = ()
+    prefetch_parts: Callable[[PartitionPlan, TaskSet], None] = lambda *_: None
 
 
 @dataclass(frozen=True)
@@ -40,6 +45,8 @@ class Listing:
 
     inspect_files(names, stored) returns the present files among names, without a listing of their
     directories. It takes the names of the stored paths for which can_inspect is true.
+
+    With complete_listing, which returns the final listing, some content digests are placeholders.
     """
 
     sources: Sequence[Source]
@@ -51,6 +58,7 @@ class Listing:
     can_inspect: Callable[[FilePath], bool] = lambda _: False
     inspect_files: FileInspector | None = None
     directory_keys: Mapping[str, int] = field(default_factory=dict)
+    complete_listing: Callable[[], Coroutine[Any, Any, "Listing"]] | None = None
 
     def list_paths(self) -> list[FilePath]:
         return [*(path for source in self.sources for path in source.paths), *self.expired_paths]
@@ -61,6 +69,16 @@ class Listing:
 SourceLister = Callable[
     [FeatureSpecification | None, frozenset[int], Sequence[Partition]], Awaitable[Listing]
 ]
+
+
+def guess_new_sources(sources: Sequence[Source], stored: Sequence[Partition]) -> list[Source]:
+    """Return those under new paths, or none if one of them may be a moved file or a copy."""
+    names = {name for part in stored for name in list_owned_names(part)}
+    new = [item for item in sources if names.isdisjoint(path.resolved for path in item.paths)]
+    sizes = [(item.description.name, item.description.estimated_row_count) for item in new]
+    row_counts = {part.summary.row_count for part in stored}
+    has_copy = len(set(sizes)) < len(sizes) or any(count in row_counts for _, count in sizes)
+    return [] if has_copy else [item for item in new if not item.description.is_recalled]
 
 
 def merge_equal_files(sources: Sequence[Source]) -> list[Source]:

@@ -5,19 +5,21 @@ import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Iterable, Iterator, Mapping, Sequence
-from functools import partial
+from contextlib import suppress
 from itertools import pairwise, starmap
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from dualgap.client.datasets.sources import Listing, Source
 from dualgap.client.datasets.table_mirrors import get_snapshot
 from dualgap.client.datasets.worker_listings import WorkerGroup, list_cluster_files
+from dualgap.client.datasets.worker_parts import Copies, WorkerParts
 from dualgap.client.datasets.worker_scheduler import MAX_OPEN_FILES, WorkerScheduler
 from dualgap.client.session.connection import Connection
+from dualgap.errors import InvalidInputError
 from dualgap.files.locations import AnyLocation, format_location, sort_naturally
-from dualgap.ingest.file_parts import FilePart, write_file
 from dualgap.ingest.import_planning import (
     PartitionPlan,
     SourceDescription,
@@ -29,7 +31,6 @@ from dualgap.operations.import_requests import (
     DescribeWorkerFiles,
     HashWorkerFile,
     ImportWorkerFile,
-    ImportWorkerPart,
     ListedFile,
     SampleWorkerFile,
 )
@@ -38,11 +39,10 @@ from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import MAX_RECORDED_WORKERS, FilePath, Partition
 from dualgap.rows.packed.dictionary import Dictionary, SampleCounts
 from dualgap.runtime.concurrency import gather_results
+from dualgap.runtime.tasks import TaskSet
 from dualgap.schema.specification import ReadOptions
 
 MAX_BATCH_FILE_COUNT, MAX_SMALL_FILE_BYTES = 64, 2**20
-# Relays cost the servers CPU time, so workers with an average share should not use them.
-RELAY_MARGIN = 0.8
 
 
 class _Holders(NamedTuple):
@@ -64,8 +64,9 @@ class WorkerFiles:
     ) -> None:
         self._connection, self._snapshot_id = connection, snapshot_id
         self._paths = tuple(map(format_location, paths))
-        self._unwritten_rows = Counter[frozenset[str]]()  # Of parts, by the workers that have them.
         self._scheduler = WorkerScheduler(connection)
+        self._parts = WorkerParts(connection.blobs, self._scheduler)
+        self._samples: dict[bytes, SampleCounts] = {}
         self._run_operation = self._scheduler.run_on_first_worker
         self._options: ReadOptions | None = None
         self._descriptions: dict[SourceFile, SourceDescription] = {}
@@ -92,7 +93,10 @@ class WorkerFiles:
             names: Sequence[str], stored: Sequence[Partition]
         ) -> list[FilePath]:
             files = WorkerFiles(self._connection, names)
-            return (await files.list_sources(options, frozenset(), stored)).list_paths()
+            found = await files.list_sources(options, frozenset(), stored)
+            return (
+                await found.complete_listing() if found.complete_listing else found
+            ).list_paths()
 
         listing = Listing(
             (),
@@ -113,13 +117,28 @@ class WorkerFiles:
 
         async def describe_files(batch: list[ListedFile]) -> None:
             files, workers = [listed.file for listed in batch], locations[batch[0]].list_workers()
-            # One worker's link would take longer for a file than all workers take to import it.
-            piece_count = round(len(workers) * files[0].byte_count / max(1, new_byte_count))
-            request = DescribeWorkerFiles(create_operation_id(), files, options, piece_count > 1)
-            for file, reply in zip(files, await self._run_operation(workers, request), strict=True):
+            request = DescribeWorkerFiles(create_operation_id(), files, options)
+            for listed, reply in zip(
+                batch, await self._run_operation(workers, request), strict=True
+            ):
                 if reply.unhashed_chunk_count:
-                    reply = await self._hash_chunks(file, workers, reply, piece_count)
-                self._descriptions[file] = reply
+                    unhashed[listed] = reply
+                else:
+                    self._descriptions[listed.file] = reply
+
+        async def hash_file(listed: ListedFile) -> None:
+            file, workers = listed.file, locations[listed].list_workers()
+            # One worker's link would take longer for a file than all workers take to import it.
+            piece_count = max(1, round(len(workers) * file.byte_count / max(1, new_byte_count)))
+            description = await self._hash_chunks(file, workers, unhashed[listed], piece_count)
+            self._descriptions[file] = description
+
+        def create_sources(descriptions: Mapping[SourceFile, SourceDescription]) -> list[Source]:
+            return self._create_sources(locations, {**known, **descriptions}, options, bool(table))
+
+        async def complete_listing() -> Listing:
+            await gather_results(map(hash_file, unhashed))
+            return dataclasses.replace(listing, sources=create_sources(self._descriptions))
 
         known = recall_descriptions((listed.file for listed in locations), options, stored)
         known = {file: replace(item, name=file.name) for file, item in known.items()}
@@ -128,13 +147,32 @@ class WorkerFiles:
             known.pop(file, None)  # Describing the outdated version fails the import.
         new = {key: item for key, item in locations.items() if key.file not in known}
         new_byte_count = sum(listed.file.byte_count for listed in new)
+        unhashed: dict[ListedFile, SourceDescription] = {}
         await gather_results(map(describe_files, _batch_files(new)))
-        known |= self._descriptions
+        if any(item.part_count > 1 for item in unhashed.values()):
+            guesses = {
+                listed.file: replace(item, content_digest=listed.file.fingerprint)
+                for listed, item in unhashed.items()
+            }
+            with suppress(InvalidInputError):  # The complete listing raises the final error.
+                sources = create_sources(self._descriptions | guesses)
+                return dataclasses.replace(
+                    listing, sources=sources, complete_listing=complete_listing
+                )
+        return await complete_listing()
+
+    def _create_sources(
+        self,
+        locations: Mapping[ListedFile, _Holders],
+        known: Mapping[SourceFile, SourceDescription],
+        options: ReadOptions,
+        is_table: bool,
+    ) -> list[Source]:
         copies = defaultdict(list)
         for listed in locations:
             copies[listed.file.name, known[listed.file].content_digest].append(listed)
-        groups = list(map(copies.__getitem__, copies if table else sorted(copies)))
-        groups = groups if table else sort_naturally(groups, lambda group: group[0].file.name)
+        groups = list(map(copies.__getitem__, copies if is_table else sorted(copies)))
+        groups = groups if is_table else sort_naturally(groups, lambda group: group[0].file.name)
         descriptions, unified_options = unify_descriptions(
             [known[group[0].file] for group in groups], options
         )
@@ -161,24 +199,32 @@ class WorkerFiles:
                     operation_id = create_operation_id()
                     return SampleWorkerFile(operation_id, file, unified_options, start, row_count)
 
-                readers = [(list_workers(), create_request)]
-                counts: SampleCounts = await self._scheduler.run_on_any_worker("sample", readers)
-                return counts
+                key = msgspec.msgpack.encode((file, unified_options, start, row_count))
+                if key not in self._samples:
+                    readers = [(list_workers(), create_request)]
+                    self._samples[key] = await self._scheduler.run_on_any_worker("sample", readers)
+                return self._samples[key]
+
+            def list_copies() -> Copies:
+                return [(item.file, locations[item].list_workers()) for item in group]
+
+            def prefetch_parts(plan: PartitionPlan, tasks: TaskSet) -> None:
+                self._parts.prefetch_parts(list_copies(), unified_options, plan, tasks)
 
             async def write_partition(plan: PartitionPlan, _: Dictionary) -> Partition:
                 if plan.source.part_count > 1:
-                    holders = [(item.file, locations[item].list_workers()) for item in group]
-                    return await self._write_parts(holders, unified_options, plan)
+                    return await self._parts.write_parts(list_copies(), unified_options, plan)
                 request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
                 partition: Partition = await self._run_operation(list_workers(), request)
                 return partition
 
             paths = _merge_local_copies(path for listed in group for path in create_paths(listed))
-            file_keys = tuple(map(keys.__getitem__, group))
-            return Source(description, count_sample, write_partition, paths, file_keys)
+            file_keys = tuple(listed.file.compute_key() for listed in group)
+            return Source(
+                description, count_sample, write_partition, paths, file_keys, prefetch_parts
+            )
 
-        sources = list(map(create_source, groups, descriptions))
-        return dataclasses.replace(listing, sources=sources)
+        return list(map(create_source, groups, descriptions))
 
     async def _hash_chunks(
         self,
@@ -197,33 +243,6 @@ class WorkerFiles:
         bounds = sorted({count * index // piece_count for index in range(piece_count + 1)})
         digests = await gather_results(starmap(hash_piece, pairwise(bounds)))
         return description.add_chunk_digests(b"".join(digests))
-
-    async def _write_parts(
-        self,
-        copies: Sequence[tuple[SourceFile, list[NodeStatus]]],
-        options: ReadOptions,
-        plan: PartitionPlan,
-    ) -> Partition:
-        """A worker that falls behind the others gets a larger traffic_fraction, and so relays."""
-        node_ids = frozenset(worker.node_id for _, workers in copies for worker in workers)
-        rows, row_count = (
-            self._unwritten_rows,
-            plan.source.estimated_row_count // plan.source.part_count,
-        )
-        rows[node_ids] += row_count * plan.source.part_count
-
-        def create_request(file: SourceFile, index: int) -> ImportWorkerPart:
-            fraction = RELAY_MARGIN * rows[node_ids] / len(node_ids) / max(1, rows.total())
-            part_plan = replace(plan, traffic_fraction=fraction)
-            return ImportWorkerPart(create_operation_id(), file, options, part_plan, index)
-
-        async def write_part(index: int) -> FilePart:
-            readers = [(workers, partial(create_request, file, index)) for file, workers in copies]
-            part: FilePart = await self._scheduler.run_on_any_worker("part", readers)
-            rows[node_ids] -= row_count
-            return part
-
-        return await write_file(self._connection.blobs, plan, write_part)
 
 
 def _list_conflicting_files(files: Mapping[ListedFile, WorkerGroup]) -> list[SourceFile]:
