@@ -25,4 +25,5 @@ and in a cluster with a warm start, a paused worker, a selection, an audit and a
 **Not built.** Declared signatures for all kernels would refuse any other type, and so turn a delay into a failed job. A signature that only a large job has can still escape the tests, but the log then names it.
 The conversion of an earlier release's blocks and row identities still compiles on use, once per upgrade.
 
-**Cost.** A first start took 97 CPU seconds instead of 69, in one run each on an overloaded machine.
+**Cost.** On three cores of an overloaded machine, a first start took 81 and 72 s instead of 43 and 54, and 97 and 118 CPU seconds instead of 69 and 86. The second pair includes other new kernels.
+The manual's times for idle cores were scaled by that ratio of CPU time, not measured.
