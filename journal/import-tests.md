@@ -28,6 +28,8 @@ The model omits tables, files of fewer than 13 rows, and changes of a listed fil
 |---|---|---|
 | 5937996, without the new options, deletions and concurrency | 24 | 24. The first violation was doubled rows in 13, lost rows in 5, a partition that `--replace` kept in 3, the order in 2 and a reused path in 1 |
 | The new rules, with the final model | 280, with 6,520 imports, of which 610 were refused and 913 had a concurrent command | 0 |
+| With the rules for the current time. Of five seeds, two each ran `ArbitraryChanges` and `EventLogs`, and one `HourlyOperation` | 111 from 70000 | 2, both for [a catch-up with fewer rows](bugs/bug-catch-up-with-fewer-rows-waits.md) |
+| After that fix, and with samples of rows | 278 from 71000, and 24 of `LiveEventLogs` | 0 |
 
 The suite's eight arbitrary seeds detected all ten mutations of the new code, by the fifth seed at the latest: deleting missing partitions, accepting a
 reused path, accepting shared runs, keeping the stored order in a replacement, placing an overwritten file last, ignoring the path in `--overwrite`,
