@@ -18,6 +18,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [shard-state.md](shard-state.md) | Format 5 of a shard's state, its roundings, its step and its placement | Current |
 | [audit-at-scale.md](audit-at-scale.md) | Why the audit on 16 workers did not end, and its pipeline | Current |
 | [feature-sets.md](feature-sets.md) | What a worker pulls and pushes: announced sets, differences and their encoding | Current |
+| [coded-models.md](coded-models.md) | A shard's model is coded once for all workers | Current |
+| [surviving-copies.md](surviving-copies.md) | Ranked copies across refreshes and dictionaries, and the pass's limit | Current |
 | [one-pass-certificate.md](one-pass-certificate.md) | Certifying a model with the duals of its pass, calibration without an evaluation, and the first Newton step | Current |
 | [exchange-measurements.md](exchange-measurements.md) | The options and measurements behind exchange-formats.md | Record |
 | [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Replaced by row-pass.md |
@@ -50,9 +52,16 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | File | Subject | Status |
 |---|---|---|
 | [backup-passes.md](backup-passes.md) | Forecasts from progress, and backup tasks that take steps | Current, with the changes of tail.md |
-| [tail.md](tail.md) | Races at the target size, a model with its costs, moves between jobs, and loads after a preemption | Current |
+| [tail.md](tail.md) | Races at the target size, a model with its costs, moves between jobs, and loads after a preemption | Current, with the changes of backup-budget.md |
+| [backup-budget.md](backup-budget.md) | Why backup tasks fed themselves on 400 workers, a model with links, and their budget | Current |
+| [few-workers.md](few-workers.md) | A slow worker among eight, and the cost of a backup task | Current |
+| [slow-servers.md](slow-servers.md) | A server that delays the workers' pulls | Current |
+| [evictions-in-long-rounds.md](evictions-in-long-rounds.md) | When cut-off, paused and congested workers lose their blocks | Current |
+| [statistics-round.md](statistics-round.md) | The fixed costs of a refresh's statistics, and of the servers' steps | Current |
+| [planning-cost.md](planning-cost.md) | The leader's work before a refresh | Current |
+| [version-read-latency.md](version-read-latency.md) | The round trips of a version read, and the leader's stalls | Current |
 | [tasks.md](tasks.md) | The deadline of an attempt, and backup tasks for a late worker's rows | Backup tasks for scans are current. Time limits: replaced by backup-passes.md |
-| [shares.md](shares.md) | Shares, evictions, spare copies and which blocks move | Current, except for the early move from 16 owners on: backup-passes.md |
+| [shares.md](shares.md) | Shares, evictions, spare copies and which blocks move | Current, except for the early move (few-workers.md) and evictions (evictions-in-long-rounds.md) |
 | [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Stripes are current; the rest is replaced by shares.md and tasks.md |
 | [concurrent-jobs.md](concurrent-jobs.md) | Several jobs at once: state, admission, priorities and measurements | Current |
 | [job-queue.md](job-queue.md) | Priorities and penalty selection | Priorities are replaced by concurrent-jobs.md; the rest is current |
@@ -77,6 +86,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [cluster-identity.md](cluster-identity.md) | Refusing nodes of another cluster | Current |
 | [stored-weights.md](stored-weights.md) | Stored weights, their migration and the audit | The format and the migration are current. Downloads: replaced by model-delivery.md. The audit: by feature-space.md and audit-at-scale.md |
 | [refresh-import.md](refresh-import.md) | The import and the planning of a refresh, shared files, and the leader's stalls | Current |
+| [import-fixed-costs.md](import-fixed-costs.md) | The timeline of a refresh's import, and its fixed costs | Current |
 | [model-delivery.md](model-delivery.md) | How readers get a large model: stripes, kernels, and changes that servers compute on request | Current |
 | [sparse-models.md](sparse-models.md) | A model in memory, its files, and the memory limits of nodes | Current, except for segments and the loader: model-delivery.md |
 | [transport.md](transport.md) | Framing and TLS | Current |

@@ -292,7 +292,7 @@ Four workers were slow throughout, also in the imports, and the cluster was idle
 | Pass | 21.4 | 7.4 | 8.9 | 10.7 | 68% | 9% | 7% | 15% | That server, and then a slower machine |
 | Servers' step | 32.1 | 0.3 | 0.3 | 0.6 | 22% | 17% | 43% | 17% | |
 
-1. **The cascade has ended.** A pass raced 4 to 17 owners, and repeated at most 7 tasks in a refresh. It closed after 10 to 15 s, instead of 38 to 42.
+1. **The cascade has ended.** A pass raced 4 to 23 owners, and repeated at most 12 tasks. It closed after 10 to 15 s, instead of 38 to 42.
 2. **Two refreshes missed their certificate**, and their second pass hardly improved the dual. These logs have 80 rows per feature, ten times as many as at the target size.
 3. **Every pull waited for one server**, whose machine spent twice as long in the system as in the server, while the median server was mostly idle. [Its shard now moves](slow-servers.md).
 
