@@ -26,13 +26,11 @@ def test_block_from_an_earlier_leader_weights_its_negatives():
     assert (selection.weight_scales, selection.margin_shift) == ((4, 1), 0)
 
 
-def test_active_job_with_wrong_class_labels_fails(monkeypatch):
+def test_active_job_with_wrong_class_labels_fails():
     summary = summarize_rows(create_rows(np.eye(2), [0.1, 0.9]))
     dataset = Dataset(FeatureSpecification(), (Partition("id", "name", "", summary, 2),))
     plan = create_plan(JobOptions("job", "model", ("rows",)), {"rows": dataset}, 1, None)
     plan = replace(plan, problem=replace(plan.problem, class_labels=(0.0, 1.0)))
-    monkeypatch.setattr(
-        job_runner, "find_manifest", AsyncMock(return_value=(Mock(has_verified_sums=False), plan))
-    )
+    term = Mock(find_manifest=AsyncMock(return_value=(Mock(has_verified_sums=False), plan)))
     with pytest.raises(NotCertifiedError, match=r"its rows have \(0.1, 0.9\); train"):
-        asyncio.run(job_runner.create_job_runner(Mock(), Mock(), Mock()))
+        asyncio.run(job_runner.create_job_runner(term, Mock(), Mock()))

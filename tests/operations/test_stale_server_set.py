@@ -78,7 +78,10 @@ def test_selection_trains_again_only_if_no_server_has_the_weights(monkeypatch, i
     [("worker", 1, 0.9), ("worker", 3, 0.9), ("worker", 3, LOST), ("server", 1, LOST)],
 )
 def test_late_heartbeat_replies_do_not_fail_a_job(monkeypatch, role, worker_count, reply_delay):
-    """The replies that name the server of the job's rows, or of its plan, are late or lost."""
+    """The replies that name the server of the job's rows, or of its plan, are late or lost.
+
+    A server reads the plan only without OpenShards, so that message is lost too.
+    """
     simulation, client, servers = create_simulation(
         replica_count=1, server_count=3, worker_count=worker_count
     )
@@ -86,8 +89,8 @@ def test_late_heartbeat_replies_do_not_fail_a_job(monkeypatch, role, worker_coun
     machines, errors = simulation.cluster.list_machines(role), []
 
     def delay_reply(source, target, name):
-        is_delayed = name == "HeartbeatReply" and target in (item.address for item in machines)
-        return reply_delay if is_delayed else 0.0
+        is_delayed = name in ("HeartbeatReply", "OpenShards")
+        return reply_delay if is_delayed and target in (item.address for item in machines) else 0.0
 
     def hide_blob(source, target, name):
         if name != "LoadBlocks" or delay_reply in bus.rules:
