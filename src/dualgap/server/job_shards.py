@@ -21,7 +21,7 @@ from dualgap.training.memory import (
     require_memory,
     select_evicted_jobs,
 )
-from dualgap.training.messages import ShardName, ShardPlan, ShardReference
+from dualgap.training.messages import OpenShards, ShardName, ShardPlan, ShardReference
 
 
 @dataclass(eq=False)
@@ -31,6 +31,7 @@ class _Job:
     continued_parts are those of the states that a warm start has taken, and that need no retention.
     """
 
+    model: str | None = None
     last_request_id: AttemptId = (0, 0)
     use_time: float = 0.0
     shard_bytes: float = 0.0
@@ -50,7 +51,7 @@ class _Job:
 
 
 class JobShards:
-    """A stopped job's last states stay while there is room."""
+    """A stopped job's last states stay while there is room, and until its model's next job."""
 
     def __init__(self, context: NodeContext, link: LeaderLink, models: ModelService) -> None:
         self._context, self._link, self._models = context, link, models
@@ -63,8 +64,15 @@ class JobShards:
                 if get_loop_time() > job.use_time + IDLE_SECONDS:
                     job.release_hosts()
 
-    def add_plan(self, attempt_id: AttemptId, digest: Digest, plan: ShardPlan) -> None:
-        self._open_job(attempt_id, digest).plans.put_result(digest, plan)
+    def add_plan(self, request: OpenShards, digest: Digest) -> None:
+        """A model's jobs run in turn, and one that continues no sums supersedes earlier states."""
+        job = self._open_job(request.attempt_id, digest)
+        job.model = request.model
+        job.plans.put_result(digest, request.plan)
+        if not request.plan.problem.keeps_sums:
+            for plan, item in list(self._jobs.items()):
+                if item.model == job.model and item.last_request_id < job.last_request_id:
+                    del self._jobs[plan]
 
     async def get_host(self, attempt_id: AttemptId, shard: ShardName | ShardReference) -> ShardHost:
         job, blobs = self._open_job(attempt_id, shard.plan), self._link.blobs

@@ -124,7 +124,7 @@ class Server:
 
     async def _open_shards(self, request: OpenShards) -> None:
         async def open_shard(shard: ShardReference) -> None:
-            self._shards.add_plan(request.attempt_id, shard.plan, request.plan)
+            self._shards.add_plan(request, shard.plan)
             host = await self._shards.get_host(request.attempt_id, shard)
             await host.open_state(request.attempt_id, shard)
 

@@ -103,9 +103,10 @@ class ShardHost:
     async def sum_updates(self, request: SumUpdates) -> ShardSums:
         await self._open_attempt(request.attempt_id, request.shard)
         staged, writer = self._get_staged(request.attempt_id), self._writer
+        staged.base.source.release_tables()  # Only a late worker still pulls the base.
         sums = await staged.close_attempt(request)
-        if staged.reduction and staged.base.state.summary is None:
-            writer.start_columns(staged.reduction.result()[1], request)
+        if staged.transition and staged.base.state.summary is None:
+            writer.start_columns(staged.transition, request)
         return sums
 
     async def apply_step(self, request: ApplyStep) -> StoredShard:
@@ -148,13 +149,10 @@ class ShardHost:
     ) -> StoredShard:
         if staged.reduction is None:
             raise UnavailableError(f"shard {self._shard_index} restarted during the attempt")
-        (_, transition), arguments = (
-            await staged.reduction,
-            (request.step, request.frequent_features),
-        )
+        await staged.reduction
 
         def compute_state() -> tuple[ShardParts, HostedState]:
-            state = transition.apply_step(*arguments)
+            state = staged.take_transition().apply_step(request.step, request.frequent_features)
             return tuple(map(compute_digest, state.parts)), host_state(state, staged.base)
 
         await writer.wait_for_encoding()

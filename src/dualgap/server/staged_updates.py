@@ -20,18 +20,18 @@ LARGE_UPDATE_BYTES = 2**13
 # A thread then takes other work, such as the pull of a late worker.
 MAX_BATCH_BYTES = 2**22
 
-Reduction = tuple[ShardSums, ShardTransition]
-
 
 class StagedUpdates:
     """Updates are summed as they arrive, on up to thread_count threads.
 
     The sum is exact, so their order has no effect, and excluded ones can be subtracted.
+    transition exists from the end of reduction until take_transition.
     """
 
     def __init__(self, base: HostedState, thread_count: int) -> None:
         self.base, self._thread_count = base, thread_count
-        self.reduction: asyncio.Task[Reduction] | None = None
+        self.reduction: asyncio.Task[ShardSums] | None = None
+        self.transition: ShardTransition | None = None
         self._total: UpdateSum | None = None
         self._total_lock = threading.Lock()
         self._updates: dict[str, tuple[bytes, AnnouncedSet | None]] = {}
@@ -60,7 +60,13 @@ class StagedUpdates:
         """Add exactly the included tasks' updates to the sums of base."""
         if self.reduction is None:
             self.reduction = start_shared_task(self._reduce_updates(request))
-        return (await asyncio.shield(self.reduction))[0]
+        return await asyncio.shield(self.reduction)
+
+    def take_transition(self) -> ShardTransition:
+        """Its arrays are then freed after the step, instead of in the next attempt."""
+        transition, self.transition = self.transition, None
+        assert transition is not None
+        return transition
 
     async def _sum_early(self) -> None:
         while self._queued_byte_count >= EARLY_SUM_BYTES:
@@ -73,7 +79,7 @@ class StagedUpdates:
             self._summed_ids.update(task_ids)
             await run_blocking(self._add_updates, task_ids, 1)
 
-    async def _reduce_updates(self, request: SumUpdates) -> Reduction:
+    async def _reduce_updates(self, request: SumUpdates) -> ShardSums:
         included_ids = set(request.task_ids)
         if missing := sorted(included_ids - self._updates.keys()):
             raise UnavailableError(f"the update of task {missing[0]} is not staged")
@@ -82,13 +88,13 @@ class StagedUpdates:
         for task in self._early_sums:
             await task
 
-        def compute_reduction() -> Reduction:
+        def compute_reduction() -> ShardSums:
             self._add_updates(self._summed_ids - included_ids, -1)
             total = self._add_updates(included_ids - self._summed_ids, 1)
             self._updates, self._total = {}, None
-            transition = add_updates(self.base.state, total, request.proximal)
+            self.transition = add_updates(self.base.state, total, request.proximal)
             arguments = request.absent_fraction, request.pending, request.frequent_features
-            return transition.reduce_updates(*arguments), transition
+            return self.transition.reduce_updates(*arguments)
 
         return await run_blocking(compute_reduction)
 

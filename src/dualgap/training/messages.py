@@ -280,6 +280,7 @@ class OpenShards(Request[None], frozen=True):
     """
 
     attempt_id: AttemptId
+    model: str
     plan: ShardPlan
     shards: tuple[ShardReference, ...]
 

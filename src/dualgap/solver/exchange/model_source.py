@@ -104,15 +104,19 @@ class ModelSource:
         else:
             raise ValueError(f"the update is not for a {type(total).__name__}")
 
+    def release_tables(self) -> None:
+        """A later query creates its tables again."""
+        self._tables = {}
+
     def _get_table(self, name: _TableName) -> CodedRows:
-        if name not in self._tables:
+        if name not in (tables := self._tables):
             with self._lock:
-                if name not in self._tables:
+                if name not in tables:
                     tags = np.zeros(len(self._model.weights) + 1, np.uint8)
                     if isinstance(name, tuple):
                         tags[:-1] = hash_weights(self._model.weights)
-                    self._tables[name] = CodedRows(self._compute_fields(name), tags)
-        return self._tables[name]
+                    tables[name] = CodedRows(self._compute_fields(name), tags)
+        return tables[name]
 
     def _compute_fields(self, name: _TableName) -> list[Integers]:
         if name == self._model.key:
