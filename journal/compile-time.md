@@ -64,3 +64,16 @@ lacked one of the closures of `vectors._register_operator`. A symbol has a funct
 cached could therefore give two operators one symbol, and the linker kept one. Unoptimized subroutines still call such closures, where optimized ones had usually inlined them.
 The first guess was a stale cache file. The ids are now random, also in forked processes, and the cache's version covers its own module. `test_kernel_symbols.py` reproduces the wrong result with three processes.
 Whether earlier releases could meet this was not examined.
+
+## Cached kernels without bitcode
+
+With 106 kernels in the warm-up instead of 88, `dualgap train` on 2,000 rows took 11% longer than at 8e58e4e6. Over half of a kernel's loading was its LLVM bitcode, which Numba parses so that other code can link it.
+Only subroutines are linked, so every other kernel now stores a stub with the name of its wrapper. Numba needs that name to find the machine code.
+
+| Seconds, in alternating runs on four cores | 8e58e4e6 | Before | After |
+|---|---|---|---|
+| Loading the cached kernels, CPU time | 0.62 to 0.74 | 0.60 to 0.88 | 0.32 to 0.34 |
+| That command | 2.45 to 2.89 | 2.80 to 3.26 | 2.05 to 2.22 |
+| Its CPU time, in all processes | 3.3 to 3.8 | 3.7 to 4.2 | 2.8 to 3.1 |
+
+It depends on the form of Numba's serialized library, which `test_kernels.py` exercises.

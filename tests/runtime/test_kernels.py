@@ -73,6 +73,15 @@ def test_callee_has_separate_cached_code_for_python_and_for_kernels(run_caller, 
     assert subroutine_path.stat().st_mtime_ns == modification_time
 
 
+def test_kernel_that_python_calls_is_cached_without_its_bitcode(run_caller):
+    count_functions = (
+        "from example.caller import forward_value; (result,) = forward_value.overloads.values(); "
+        "print(len(list(result.library._shared_module.functions)))"
+    )
+    assert run_caller(1) == "1 compiled"
+    assert run_caller(1, count_functions) == "1 cached\n1"
+
+
 def test_interrupted_cache_write_does_not_revive_old_code(run_caller):
     """As on a full disk, there is space for an index but not for the code."""
     assert run_caller(1) == "1 compiled"

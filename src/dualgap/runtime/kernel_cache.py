@@ -16,6 +16,7 @@ from typing import Any
 
 import numba
 import xxhash
+from llvmlite import binding
 from numba.core import bytecode, caching, serialize
 from numba.core.runtime import rtsys
 
@@ -50,6 +51,19 @@ class _ReadOnlyLocator(caching.InTreeCacheLocator):  # type: ignore[misc]
 
 class _CacheImplementation(caching.CompileResultCacheImpl):  # type: ignore[misc]
     _locator_classes = (*caching.CompileResultCacheImpl._locator_classes, _ReadOnlyLocator)
+    is_subroutine = False
+
+    def reduce(self, result: Any) -> Any:
+        """Only a subroutine is linked into other code, so other kernels store no real bitcode.
+
+        Parsing it takes longer than loading the machine code. Numba still looks up the name of
+        the wrapper in it.
+        """
+        (name, kind, (machine_code, bitcode)), *fields = super().reduce(result)
+        if not self.is_subroutine:
+            stub = f'define void @"{result.fndesc.llvm_cpython_wrapper_name}"() {{ ret void }}'
+            bitcode = binding.parse_assembly(stub).as_bitcode()
+        return (name, kind, (machine_code, bitcode)), *fields
 
 
 class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
@@ -68,11 +82,11 @@ class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
         version = " ".join([numba.__version__, *map(str, digests)])
         name = self._impl.filename_base + name_suffix
         self._cache_file = _CodeFiles(directory, self.cache_path, name, version)
-        self._is_subroutine = bool(name_suffix)
+        self._impl.is_subroutine = bool(name_suffix)
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         """Omit the 0.15 s of imports that only a compilation needs."""
-        if _is_warm_up_finished and not self._is_subroutine:
+        if _is_warm_up_finished and not self._impl.is_subroutine:
             name = f"{self._py_func.__module__}.{self._py_func.__name__}"
             logger.warning("kernel_loaded_late kernel=%s signature=%r", name, str(signature))
         rtsys.initialize(context)
