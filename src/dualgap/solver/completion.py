@@ -19,7 +19,8 @@ from dualgap.solver.steps import Decision, SolverState, estimate_next_residuals,
 
 # The gap with a pass's duals is about the estimate for its model, and rarely this much smaller.
 _MAX_ESTIMATE_RATIO = 1.3
-# With the same duals, a warm start's first model has about this multiple of the second one's gap.
+# With the same duals, a warm start's first model has about this multiple of the second one's gap,
+# unless the second overshoots.
 _MAX_FIRST_GAP_RATIO = 1.3
 
 
@@ -90,12 +91,16 @@ def is_next_dual_promising(problem: Problem, state: SolverState) -> bool:
     return row + feature + dense <= _MAX_ESTIMATE_RATIO * problem.target_gap
 
 
-def is_evaluation_promising(problem: Problem, state: SolverState, base_gap: float) -> bool:
+def is_evaluation_promising(
+    problem: Problem, state: SolverState, step: ShardStep, base_gap: float
+) -> bool:
     """Tell whether the own duals of state are likely to certify it, so that it needs no pass.
 
-    base_gap is that of the previous model with these duals, or infinite if it is unknown.
+    step gave state. base_gap is that of the previous model with these duals, or infinite if it is
+    unknown.
     """
-    is_near = base_gap <= _MAX_FIRST_GAP_RATIO * problem.target_gap
+    overshoot = 1 / step.rule.relaxation - 1
+    is_near = base_gap * (1 + overshoot**2) <= _MAX_FIRST_GAP_RATIO * problem.target_gap
     if is_near and _follows_first_warm_pass(problem, state):
         return True
     return sum(estimate_next_residuals(problem, state)) <= problem.target_gap

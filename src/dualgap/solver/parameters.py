@@ -97,7 +97,9 @@ class DenseParameters(msgspec.Struct, frozen=True):
 class PassParameters(msgspec.Struct, frozen=True):
     """quantum is the grid of dual steps: a power of two, in units of Scales.dual_unit.
 
-    curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
+    curvature_factor in [0.51, 1] over-relaxes the coordinate steps, which remain ascent steps.
+    With logistic loss it may be smaller. A step then has at least the curvature that keeps the
+    local model stable, but its dual can overshoot, so consecutive passes must not use such a value.
     After pass_count passes, the rows whose dual changed get up to revisit_fraction of one more.
     A step's curvature omits the features whose point is within inactive_fraction of their
     threshold.

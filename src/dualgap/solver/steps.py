@@ -29,6 +29,7 @@ from dualgap.solver.certificate.row_sums import (
 from dualgap.solver.controller.precision import choose_anchor_resolution
 from dualgap.solver.controller.rules import (
     Controller,
+    choose_start_fraction,
     count_passes,
     plan_statistics,
     start_controller,
@@ -73,8 +74,6 @@ from dualgap.solver.step_log import log_pass
 # Workers sum at the probes once the estimated gap is below this multiple of its target, and in a
 # warm start's first passes, whose estimates are for the previous job's duals.
 _PROBE_RATIO, _PROBED_WARM_PASS_COUNT = 4.0, 3
-# The Newton step of a warm start has rho_j = this * H_j (journal/one-pass-certificate.md).
-_START_HESSIAN_FRACTION = 2.0
 # Workers prepare a REPAIR step once the rest of the gap is below this multiple of its target.
 _REPAIR_PREPARATION_RATIO = 8.0
 # A REPAIR step is repeated, which removes its rounding errors, if its cost fell to this fraction.
@@ -295,7 +294,7 @@ def decide_step(
         step = replace(step, resets_weights=problem.is_warm and bool(row_sums[LOSS_SUM] > max_loss))
         is_warm = problem.is_warm and not step.resets_weights
         if is_warm and problem.objective.has_probabilities and not problem.l1:
-            step = replace(step, start_hessian_fraction=_START_HESSIAN_FRACTION)
+            step = replace(step, start_hessian_fraction=choose_start_fraction(thread_count))
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
         state = replace(state, frequent_features=select_frequent_features(frequent))
     elif state.kind == StepKind.SOLVE:

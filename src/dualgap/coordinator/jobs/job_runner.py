@@ -271,9 +271,11 @@ class JobRunner:
         await self._fail_job(bounds, reason)
 
     def _expects_certificate(self, base: Manifest) -> bool:
-        if base.step is not None and base.step.kind == StepKind.CALIBRATE:
+        if base.step is None:
+            return False
+        if base.step.kind == StepKind.CALIBRATE:
             return True
-        return is_evaluation_promising(self._problem, base.solver, self._base_gap)
+        return is_evaluation_promising(self._problem, base.solver, base.step, self._base_gap)
 
     async def _run_phase(
         self,

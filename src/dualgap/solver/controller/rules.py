@@ -25,6 +25,10 @@ from dualgap.solver.problem import Problem
 _MIN_NONZEROS_PER_ROUND, _ROW_COST_IN_NONZEROS, _MAX_PASS_COUNT = 1_000_000, 20, 256
 # The acceleration down to which the dense block's rho rises.
 _MIN_DENSE_ACCELERATION = 0.3
+# With this many threads, a warm start's settings are midway between those for one and for many.
+_MIDPOINT_THREAD_COUNT = 32
+# ShardStep.start_hessian_fraction for one thread and for many, whose pass corrects less.
+_START_HESSIAN_FRACTIONS = 2.0, 1.5
 # The local momentum has half of its value after this many steps.
 _MOMENTUM_DELAY = 1.5
 # Slack is held once it costs about Tuning.slack_fraction, and F is this much larger at most.
@@ -62,10 +66,16 @@ class Choice(NamedTuple):
 
 
 class _Factors(NamedTuple):
-    """hold_fraction is that of AnchorRule. limit multiplies the lower limit of hessian_fraction."""
+    """hold_fraction is that of AnchorRule. limit multiplies the lower limit of hessian_fraction.
+
+    relaxation multiplies the anchor's step. With has_warm_settings, the next pass has
+    Tuning.warm_gain and Tuning.warm_curvature_factor.
+    """
 
     hold_fraction: float = 0.0
     limit: float = 1.0
+    relaxation: float = 1.0
+    has_warm_settings: bool = False
 
 
 def plan_statistics(problem: Problem) -> Choice:
@@ -91,7 +101,9 @@ def start_controller(
         margin_norm=columns.margin_norm,
         precision=create_precision(problem, columns.square_sum, columns.column_count),
     )
-    return _choose_settings(problem, controller, _Factors(), thread_count)
+    # With large values, a few rows dominate F, and their overshoot would cost rounds.
+    factors = _Factors(has_warm_settings=is_warm and not problem.has_large_values)
+    return _choose_settings(problem, controller, factors, thread_count)
 
 
 def update_controller(
@@ -130,13 +142,28 @@ def update_controller(
         safeguard,
         min_objective,
     )
-    factors = _Factors(hold_fraction, rho.compute_limit_factor(problem, step, row))
+    # The curvature shortens the rows' steps, so local models overshoot until the slopes cancel.
+    # An anchor at their mean would give the next pass as large an R as this one had.
+    is_first = problem.is_warm and step == 1 and not problem.has_large_values
+    overshoot = tuning.warm_overshoot * signals.row_curvature if is_first else 0.0
+    limit = rho.compute_limit_factor(problem, step, row)
+    factors = _Factors(hold_fraction, limit, 1 / (1 + overshoot))
     return _choose_settings(problem, controller, factors, thread_count)
 
 
 def count_passes(problem: Problem) -> int:
     cost = problem.nonzero_count + _ROW_COST_IN_NONZEROS * problem.row_count
     return min(_MAX_PASS_COUNT, max(1, _MIN_NONZEROS_PER_ROUND // cost))
+
+
+def choose_start_fraction(thread_count: int) -> float:
+    """Return rho_j / H_j of the Newton step that gives a warm start's first model."""
+    return _interpolate_setting(*_START_HESSIAN_FRACTIONS, thread_count)
+
+
+def _interpolate_setting(for_one_thread: float, for_many: float, thread_count: int) -> float:
+    fraction = thread_count / (thread_count + _MIDPOINT_THREAD_COUNT)
+    return for_one_thread + fraction * (for_many - for_one_thread)
 
 
 def _choose_settings(
@@ -150,7 +177,9 @@ def _choose_settings(
     if problem.has_large_sparse_values:
         quantum = 1  # No REPAIR step removes the rounding errors of those columns.
     if problem.method == "anchored":
-        return _choose_anchored_settings(problem, controller, factors, proximal, quantum)
+        return _choose_anchored_settings(
+            problem, controller, factors, proximal, quantum, thread_count
+        )
     # |w|_1 <= constant_loss / l1, so this l2 moves the optimum by less than the target gap.
     l2 = problem.l2 or (
         problem.target_gap * (problem.l1 / problem.constant_loss) ** 2 / problem.weight_sum
@@ -167,6 +196,7 @@ def _choose_anchored_settings(
     factors: _Factors,
     proximal: ProximalParameters,
     quantum: int,
+    thread_count: int,
 ) -> Choice:
     tuning, safeguard = Tuning(problem), controller.safeguard
     step, step_fraction = safeguard.step_count, safeguard.step_fraction
@@ -177,6 +207,7 @@ def _choose_anchored_settings(
     hessian_fraction = acceleration**3 * controller.hessian_fraction
     # A large rho would turn the anchor's momentum into a large change of v.
     momentum_fraction = acceleration / (1 + (hessian_fraction / tuning.momentum_limit) ** 2)
+    momentum_fraction *= factors.relaxation
     unit_fraction = rho.compute_unit_fraction(problem, controller.rho_scale)
     min_ratio = tuning.min_fraction_ratio / (1 + tuning.halving_row_count / problem.row_count)
     hessian_fraction += acceleration * factors.limit * min_ratio * unit_fraction
@@ -184,6 +215,9 @@ def _choose_anchored_settings(
         tuning.dense_rho * unit_fraction / max(_MIN_DENSE_ACCELERATION, acceleration) ** 2
     )
     gain, dense_gain = (tuning.gain_factor, tuning.dense_gain) if step else (tuning.first_gain,) * 2
+    if factors.has_warm_settings:
+        # That reduces the noise of many local models, but makes z overshoot a single one.
+        gain = _interpolate_setting(gain, tuning.warm_gain, thread_count)
     margin = tuning.margin_fraction * step_fraction * problem.target_gap * problem.weight_sum
     proximal = proximal._replace(
         l1_margin=margin / controller.margin_norm if controller.margin_norm else 0.0,
@@ -202,10 +236,13 @@ def _choose_anchored_settings(
         hold_fraction=enabled * factors.hold_fraction,
         average_rate=min(_MAX_AVERAGE_RATE, _AVERAGE_SCALE / (step + 1)),
         damping=enabled * tuning.anchor_damping * (1 + _STALL_DAMPING * (1 - acceleration)),
-        relaxation=step_fraction,
+        relaxation=step_fraction * factors.relaxation,
     )
     pass_count = count_passes(problem)
-    curvature_factor = 1 + acceleration * (tuning.curvature_factor - 1) / pass_count
+    min_factor = (
+        tuning.warm_curvature_factor if factors.has_warm_settings else tuning.curvature_factor
+    )
+    curvature_factor = 1 + acceleration * (min_factor - 1) / pass_count
     inactive_fraction = acceleration * tuning.inactive_fraction
     # Each revisit decodes whole tiles, which in a large job costs more than the rounds it saves.
     revisit_fraction = 0.0 if problem.is_large else tuning.revisit_fraction

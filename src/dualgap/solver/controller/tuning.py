@@ -64,11 +64,16 @@ class Tuning:
     local_momentum = Constant(0.9, 0.67, 0.88)
     momentum_damping = Constant(0.6, 0.06, 2.6)
     revisit_fraction = Constant(0.0, 0.0, 1.0)
+    # gain_factor and curvature_factor of a warm start's first pass (journal/first-warm-pass.md).
+    warm_gain = Constant(0.7, 0.7, 0.82)
+    warm_curvature_factor = Constant(0.1, 0.53, 0.88)
     # See AnchorRule. Its momenta are halved at momentum_limit of hessian_fraction.
     momentum = Constant(0.58, 0.22, 0.23)
     dense_momentum = Constant(0.6, 0.47, 0.38)
     momentum_limit = Constant(0.1, 1.0, 1.0)
     anchor_damping = Constant(0.0, 0.0, 0.65)
+    # A warm start's first z overshoots by about this multiple of Signals.row_curvature.
+    warm_overshoot = Constant(0.5, 0.0, 0.0)
     # See newton/shift.py. The delay counts passes, and the ridge is relative to rho_scale's term.
     newton_delay = Constant(4, 0, 1)
     newton_damping = Constant(3.0, 1.05, 1.9)

@@ -85,6 +85,7 @@ from dualgap.solver.losses.kernels import (
     compute_matching_margin,
     estimate_rounding_residual,
 )
+from dualgap.solver.losses.logistic import bound_dual_curvature
 from dualgap.solver.method.penalty import apply_soft_threshold
 from dualgap.solver.parameters import DualRepair
 
@@ -97,6 +98,9 @@ MEASURE_COUNT = 3
 # The rows of ThreadState.probe_sums: after every visit, before first visits, and before others.
 AFTER_VISITS, BEFORE_FIRST_VISITS, BEFORE_LATER_VISITS = range(3)
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
+# A step reduces the local margin's error if its curvature and the dual term's sum to more than half
+# of the row's curvature.
+_STABLE_CURVATURE_FACTOR = 0.51
 # Shared and valued records are prefetched this many entries ahead, and so are the first private
 # records of the row that is this many rows ahead.
 _ENTRY_DISTANCE, _ROW_DISTANCE, _UNCACHED_ENTRY_COUNT = 32, 3, 12
@@ -285,6 +289,7 @@ def _take_steps(
         margin, weight = batch[MARGIN + index] + sums[0], batch[WEIGHT + index]
         local_margin = margin + sums[1] + sum_lanes(changes)
         curvature = model.gain * sum_lanes(squares) + sums[2]
+        min_curvature = _STABLE_CURVATURE_FACTOR * weight * curvature
         curvature *= weight * settings.curvature_factor
         old_dual, label = batch[DUAL + index], batch[LABEL + index]
         dual = old_dual * batch[DUAL_SCALE + index]
@@ -297,7 +302,13 @@ def _take_steps(
                 step = model.dual_changes[call_row + index] * batch[DUAL_SCALE + index]
         else:
             matching = batch[_MATCHING_MARGIN + index]
-            step = compute_coordinate_step(loss, dual, label, matching, local_margin, curvature)
+            step_curvature = curvature
+            if settings.curvature_factor < _STABLE_CURVATURE_FACTOR:
+                min_curvature -= bound_dual_curvature(dual, label, matching, local_margin)
+                step_curvature = max(curvature, min_curvature)
+            step = compute_coordinate_step(
+                loss, dual, label, matching, local_margin, step_curvature
+            )
         count = np.rint(step * (weight * (inverse_quantum / settings.rows.dual_unit)))
         # These are exact, because quantum is a power of two: duals stay feasible for any step.
         min_count = np.ceil((batch[LOWER + index] - old_dual) * inverse_quantum)

@@ -59,6 +59,17 @@ def compute_matching_margin(dual: float, label: float) -> float:
 
 
 @compile_kernel(forceinline=True)
+def bound_dual_curvature(dual: float, label: float, matching_margin: float, margin: float) -> float:
+    """Return a finite lower bound on the dual term's curvature, from dual to the dual of margin.
+
+    That curvature is 1 / loss'', and loss''(m + t) <= loss''(m) * exp(|t|).
+    """
+    distance = abs(matching_margin - margin)
+    inverse_slack = 1.0 / (compute_dual_slack(dual, label) + _TINY)
+    return (1.0 - distance) * inverse_slack if distance < 1.0 else 0.0
+
+
+@compile_kernel(forceinline=True)
 def compute_coordinate_step(
     dual: float, label: float, matching_margin: float, margin: float, curvature: float
 ) -> float:
