@@ -71,6 +71,24 @@ A task's fixed cost is about 3 s at the target size, so further helpers mostly a
 
 The limit is now 10. I had expected more tasks to help, because a late slowdown finds most workers idle.
 
+## Starting a race later
+
+At [the target size](target-size.md), five or six owners were raced 5 to 9 s into a pass of 22 s, although three were slow. The others had pulled for 2 s longer than most, which looks the same at that time.
+A task cannot end before its worker's own, so a race now waits until twice a task's estimate before the median's end. By then a healthy owner has shown its speed, and a slow one may have recovered.
+
+| Start before the median's end | That run's costs, 38 seeds | Cheaper tasks, 48 seeds | 400, pull of 3 s |
+|---|---|---|---|
+| No backup tasks | 56.8 | 52.7 | 25.4 |
+| At once | 46.8, 30% | 40.0, 22% | 13.9, 8% |
+| **2 tasks** | 44.6, 27% | 38.6, 20% | |
+| 1.5 tasks | 43.4, 22% | 37.7, 17% | 13.9, 8% |
+| 1 task | | 39.9, 15% | 13.7, 7% |
+| 0.6 tasks | | 42.4, 14% | 13.9, 6% |
+
+A later start exposes the task's load. 1.5 is better in this table, but real tasks took over twice their estimate, and it exceeded the limit of an existing test of the model for one of ten seeds.
+On that test's shorter pass, neither changes the mean, and 5 of 72 seeds exceed its limit instead of 3. A higher estimate of a task, or a higher price of extra work, gained nothing.
+**This rule has not run at the target size.**
+
 ## Shares
 
 A speed is now that of the rows alone, and for a worker with a backup task that before this task. Rules and thresholds for [moves between jobs](tail.md#moves-between-jobs) are unchanged.

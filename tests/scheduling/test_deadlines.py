@@ -117,6 +117,12 @@ def test_slow_worker_with_a_small_share_is_no_early_helper():
     assert "63" not in times.plan_backups(1.0, 1.0, free_times).worker_ids
 
 
+def test_race_starts_only_when_a_further_wait_would_delay_it():
+    times = create_times([10.0] * 7, 64)
+    plan = times.plan_backups(1.0, 1.0, dict.fromkeys(map(str, range(63)), 10.0))
+    assert plan.start_time == pytest.approx(10 - 2 * 3.0, abs=0.01)
+
+
 def test_earlier_races_raise_the_threshold_of_the_next():
     times, free_times = create_times([10.0] * 43, 64), dict.fromkeys(map(str, range(43)), 10.0)
     end_time = times.plan_backups(1.0, 1.0, free_times).end_time
@@ -193,7 +199,7 @@ def test_very_slow_one_of_few_owners_gets_its_time_limit_before_any_report(
 
 def test_backup_tasks_go_to_the_workers_that_are_free_by_the_median():
     free_times = {str(index): 10.0 + index / 10 for index in range(63)}
-    worker_ids, task_count, end_time = create_times([10.0] * 7, 64).plan_backups(
+    worker_ids, task_count, end_time, _ = create_times([10.0] * 7, 64).plan_backups(
         1.0, 1.0, free_times
     )
     assert worker_ids == list(free_times)[:32]

@@ -60,11 +60,13 @@ class Deadlines(NamedTuple):
 
 class BackupPlan(NamedTuple):
     """It is worth dividing the blocks among task_count of worker_ids, which has the earliest first,
-    if their task would end after end_time."""
+    if their task would end after end_time. A start before start_time would end no sooner, and the
+    owner may recover until then."""
 
     worker_ids: list[str]
     task_count: int
     end_time: float
+    start_time: float
 
 
 class _BackupEnd(NamedTuple):
@@ -323,8 +325,8 @@ class AttemptTimes:
             for count, time in enumerate(ordered[: max(1, round(max_count))], 1)
         )
         # Among these, the workers with copies are preferred, because rows are most of the bytes.
-        start_time = max(median, ordered[task_count - 1])
-        worker_ids = [key for key, time in free_times.items() if time <= start_time]
+        free_time = max(median, ordered[task_count - 1])
+        worker_ids = [key for key, time in free_times.items() if time <= free_time]
         worker_ids.sort(key=free_times.__getitem__)
         end_time = max(end_time, ordered[0] + statistics.median(self._timing.backup_seconds or [0]))
         has_quorum = len(self._owner_seconds) >= count_quorum(len(self._work))
@@ -333,7 +335,8 @@ class AttemptTimes:
         # Earlier races raise it by their extra work. A fixed budget would instead leave the attempt
         # waiting for a worker that becomes slow later (journal/backup-budget.md).
         gain += median * BACKUP_COST * self._raced_work / self._owner_count
-        return BackupPlan(worker_ids, task_count, end_time + gain + NOISE_SECONDS)
+        start_time = median - BACKUP_CONTENTION * (fixed + work * cost / task_count)
+        return BackupPlan(worker_ids, task_count, end_time + gain + NOISE_SECONDS, start_time)
 
     def get_failure_wait_seconds(self) -> float:
         is_pass = self._attempt.request.phase == "pass"

@@ -245,7 +245,7 @@ class TaskRunner:
             plan = times.plan_backups(
                 block_work * len(block_ids), len(block_ids) / owned_count, free_times, failed_count
             )
-            if end_time <= plan.end_time:
+            if end_time <= plan.end_time or (end_time < math.inf and seconds < plan.start_time):
                 return False
             parts = pool.scheduler.divide_blocks(block_ids, plan.worker_ids, plan.task_count)
             for worker_id, ids in parts.items():
