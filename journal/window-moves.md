@@ -62,15 +62,16 @@ expect that for their longest gaps, and still expect half a window for shorter o
 ## The current time
 
 The first decision rejected the wall clock as the window's position, because of backtests. That was too broad: as evidence at a gap it decides every case of a live pipeline, and says nothing in a backtest.
-`protocol/current_time.py` has both rules, and the dataset stores `future_interval`, so that jobs and `dataset show` need no clock.
+`protocol/current_time.py` has the rule, and the dataset stores `future_interval`, so that jobs and `dataset show` need no clock.
 
 | Option | Result |
 |---|---|
-| Ignore every interval in the future | Stops the window of a simulation that starts today and runs faster than real time, which 0.4.0 supports. So only a gap starts the rule |
+| Ignore every interval in the future | Stops the window of a simulation that starts today and runs faster than real time, which 0.4.0 supports. So only a gap of over 14 h starts the rule |
 | Refuse files in the future | Stops the hourly import of the correct files in the same directory |
 | Decide anew in each import | When the logs reach the wrong times the gap closes, and the window jumps to their end. So `future_interval` advances with the clock until no later row remains, also under `--replace` |
 | Keep the displaced partitions as expired, and move the window back for a file that continues them | Needs no clock, but a backfill of an outage moves the window back too, each catch-up doubles the stored rows, and jobs meanwhile train on the wrong files alone. Not built |
-| Let rows of today cross a gap in every import | Logs that arrive days late would be deleted by files that have their delivery time. So only a first import and `--replace` do, whose earlier files exist |
+| Let rows of today cross a gap in every import | Logs that arrive days late would be deleted by files that have their delivery time. Not built |
+| Let them do so in a first import and `--replace`, whose earlier files exist | Built and undone: [one file deleted a backtest](bugs/bug-current-time-moves-window.md) |
 
-A wrong clock on the importing machine alone can only keep rows. If it also wrote the wrong times, the row counts decide as before, except that `--replace` follows them after two intervals.
+A wrong clock on the importing machine alone can only keep rows. If it also wrote the wrong times, the row counts decide as before.
 The limit of half a window above now applies only to wrong dates in the past.

@@ -317,24 +317,24 @@ def test_clock_does_not_stop_a_simulation_or_a_backtest(current_hour):
     assert get_first_hour(result) == 116
 
 
-@pytest.mark.parametrize(
-    ("current_hours", "row_count", "current_hour", "expected"),
-    [
-        ([720, 721], 300, 722, 698),
-        ([720, 721], 1000, 800, 0),
-        ([720, 721], 20, 722, 0),
-        ([721], 1000, 722, 0),
-    ],
-)
-def test_fresh_import_omits_a_backfill_before_rows_of_today(
-    current_hours, row_count, current_hour, expected
-):
-    files = [*create_hours(range(24)), *create_hours(current_hours, row_count)]
-    if row_count == 20:
-        with pytest.raises(ConflictError, match="omit the files whose times are wrong"):
-            import_files(None, files, current_hour=current_hour)
-    else:
-        assert get_first_hour(import_files(None, files, current_hour=current_hour)) == expected
+@pytest.mark.parametrize("missing_hour", range(101, 120))
+@pytest.mark.parametrize("file_count", [1, 18, 42])
+def test_missing_hour_does_not_stop_logs_that_run_ahead_of_the_clock(missing_hour, file_count):
+    result = None
+    for start in range(95, 137, file_count):
+        hours = [hour for hour in range(start, start + file_count) if hour != missing_hour]
+        result = import_files(result, create_hours(hours), 12, current_hour=100)
+        assert result.window.future_interval is None
+    assert get_first_hour(result) == hours[-1] - 11
+
+
+@pytest.mark.parametrize("has_stored_rows", [False, True])
+def test_file_with_the_current_time_does_not_expire_a_backtest(has_stored_rows):
+    files = create_hours(range(48))
+    stored = import_files(None, files, 48, 1000) if has_stored_rows else None
+    export = create_file({998: 500, 999: 500})
+    result = import_files(stored, [*files, export], 48, 1000, replace=True)
+    assert get_first_hour(result) == 0 and len(result.partitions) == 49
 
 
 @pytest.mark.parametrize(

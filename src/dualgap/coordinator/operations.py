@@ -172,7 +172,6 @@ class Operations:
                 window_seconds=seconds,
                 expired_files=expired_files,
                 future_interval=request.future_interval,
-                has_backfill=request.has_backfill,
             )
         updated = replace(updated, column_history=request.column_history or updated.column_history)
         # An unchanged record is stored too, because the cache can hide that it is lost.

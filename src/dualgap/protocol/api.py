@@ -196,8 +196,7 @@ class AddPartitions(Change[None], frozen=True):
     New blobs were put with write_sequence.
 
     With identities, the dataset then has only those partitions, in that order, and snapshot.
-    With expiry, it then has that min_interval, window_seconds and expired_files, and
-    future_interval and has_backfill.
+    With expiry, it then has that min_interval, window_seconds, expired_files and future_interval.
     """
 
     dataset: str
@@ -209,7 +208,6 @@ class AddPartitions(Change[None], frozen=True):
     snapshot: Snapshot | None = None
     column_history: ColumnHistory | None = None
     future_interval: int | None = None
-    has_backfill: bool = False
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("dataset", self.dataset), ("import", self.dataset)]

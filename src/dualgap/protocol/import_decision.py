@@ -48,10 +48,6 @@ class ImportRules:
         if self.overwrite and self.append:
             raise InvalidInputError("--overwrite excludes --append")
 
-    @property
-    def resets_window(self) -> bool:
-        return self.replace and self.missing != "keep"
-
 
 @dataclass(frozen=True)
 class ImportResult:
@@ -211,18 +207,13 @@ def decide_import(
     else:
         by_identity |= {key: replace(listed[key], has_alphabetical_order=False) for key in order}
     stored_identities = {part.identity for part in stored}
-    if rules.resets_window:
+    if rules.replace and rules.missing != "keep":
         window = Window(window.resolution, future_interval=window.future_interval)
-    has_stored_start = window.min_interval is not None
     if current_time is not None:
-        window = apply_current_time(
-            window, rules.window, by_identity.values(), stored_identities, current_time
-        )
+        window = apply_current_time(window, by_identity.values(), stored_identities, current_time)
     if rules.window:
         window = move_window(window, rules.window, by_identity.values(), stored_identities)
     expired = window.select_expired(by_identity.values(), [*stored, *files])
-    if has_stored_start and expired - stored_identities:
-        window = window._replace(has_backfill=True)
     if missing := [part for part in missing if part.identity not in expired]:
         raise ConflictError(_describe_missing(missing, path_index))
     for part in (part for part in emptied if part.identity not in expired):

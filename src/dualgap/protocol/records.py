@@ -178,9 +178,7 @@ class Dataset(msgspec.Struct, frozen=True):
     expired_files has the last interval of files without a later one, by the keys of
     compute_file_key, so that an import need not read them again. window_seconds is the last
     --window, if it is known. The intervals from future_interval on were in the future at the last
-    import, so none is the newest. has_backfill is set if a file had expired before its import, so
-    that a fresh import may have an earlier window. column_history is recorded only with
-    --feature-columns.
+    import, so none is the newest. column_history is recorded only with --feature-columns.
 
     With snapshot, the partitions are all of its data files that have unexpired rows.
     selected_features is set for a job's selection, to the features that its rows have.
@@ -198,7 +196,6 @@ class Dataset(msgspec.Struct, frozen=True):
     column_history: ColumnHistory = ColumnHistory()
     selected_features: tuple[Feature, ...] | msgspec.UnsetType = msgspec.UNSET
     future_interval: int | None = None
-    has_backfill: bool = False
 
     def require_complete_snapshot(self, name: str, kept: Sequence[Partition]) -> None:
         if self.snapshot and 0 < len(kept) < len(self.partitions):

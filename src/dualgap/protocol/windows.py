@@ -31,14 +31,13 @@ DEFAULT_WINDOW_SECONDS = 7 * 86_400
 class Window(NamedTuple):
     """Intervals before min_interval have expired. length is --window, in seconds like the rest.
 
-    future_interval and has_backfill are those of Dataset.
+    future_interval is that of Dataset.
     """
 
     resolution: int = 1
     min_interval: int | None = None
     length: int | None = None
     future_interval: int | None = None
-    has_backfill: bool = False
 
     def find_newest_interval(self, partitions: Collection[Partition]) -> int | None:
         partitions = self.omit_future_rows(partitions)
@@ -102,11 +101,7 @@ def get_window(dataset: Dataset) -> Window:
     if not (event_time := dataset.specification.event_time):
         return NO_WINDOW
     return Window(
-        event_time.resolution,
-        dataset.min_interval,
-        dataset.window_seconds,
-        dataset.future_interval,
-        dataset.has_backfill,
+        event_time.resolution, dataset.min_interval, dataset.window_seconds, dataset.future_interval
     )
 
 

@@ -189,8 +189,6 @@ class _ImportPlanner:
     async def _plan_import(self, min_interval: float) -> tuple[ImportResult, AddPartitions]:
         """An expired file is read again if it has an interval from min_interval on."""
         record = await self._reader.read_record()
-        if record and record.has_backfill and self._options.rules.resets_window:
-            record = replace(record, expired_files={})  # A fresh import may retain those files.
         stored = record.partitions if record else ()
         expired_keys = select_expired_keys(record, min_interval) - self._rewritten_keys
         listing = await self._update_listing(
@@ -318,7 +316,6 @@ class _ImportPlanner:
             snapshot,
             column_history,
             result.window.future_interval,
-            result.window.has_backfill,
         )
         self._last_plan = (record, listing, min_interval), (result, request)
         return result, request
