@@ -15,3 +15,6 @@ A stated hour with two possible dates needs the list of its parts.
 
 **Cost.** The first import of `version=20251201/event_date=D/hour=3` needs `--time-column event_date` instead of `hour`. A file of real epochs in milliseconds from 2002 to 2011 or from 2033 on is refused if it spans only a few minutes that have such digits.
 Epochs from 2012 to 2029 take the same path as before.
+
+**Correction.** A model tester found a daily file with the milliseconds of 2010-08-17 refused between accepted days. A dataset's first import shows the encoding, so only that import now checks these digits:
+`test_only_a_first_import_refuses_an_epoch_with_the_digits_of_a_date`. A later file that changes to `DDMMYYYYHHMMSS` on the first two days of a month is read as an epoch, as in 0.4.0.

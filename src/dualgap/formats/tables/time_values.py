@@ -113,7 +113,8 @@ def convert_time_numbers(
             seconds[is_selected] = np.where(is_date, dates, seconds[is_selected])
         else:
             is_doubtful[is_selected] = is_date
-    is_doubtful |= find_year_last_times(numbers)
+    if is_first_import:
+        is_doubtful |= find_year_last_times(numbers)
     if 2 * (date_count + is_doubtful.sum()) > len(numbers):
         seconds[is_doubtful] = np.nan
     return seconds
