@@ -11,6 +11,7 @@ The error has both remedies: the full list, or `--string-columns`, which a datas
 
 **Rejected.** Comparing as numbers selects `17.1` for `17.10`. Refusing in every string column stops selections of identifiers such as `007` and of versions beside `17.1.2`, so a column with any value that is no number stays exact.
 That includes a column of rates with a word such as `unknown`, which no option reads as numbers either.
+It stays **open**, because those cells are also the versions `17.1`, `17.10` and `unknown`: `test_other_spelling_of_a_number_beside_a_word_is_not_omitted` is expected to fail.
 
 **Tests.** `test_other_spelling_of_a_listed_number_is_refused`, which replaces the expected failure `test_ignored_number_of_text_files_has_any_digits`, and `test_long_identifiers_are_not_rounded_to_one_number`.
 

@@ -1,5 +1,6 @@
 """--where and --group-by compare values by their column's type, on a dataset and on its files."""
 
+import contextlib
 from datetime import UTC, datetime
 from uuid import UUID
 
@@ -13,6 +14,7 @@ from dualgap import ReadOptions
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.views import describe_job
 from dualgap.scoring.evaluation import evaluate_files
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 FIRST_UUID, SECOND_UUID = UUID(int=3**80), UUID(int=5**55)
 IGNORED = ReadOptions(attribute_columns=("key",), ignore_columns=("key",))
@@ -157,6 +159,14 @@ def test_other_spelling_of_a_listed_number_is_refused(logs, options, listed, oth
     )
     logs.add_file(["0.75"], options, "csv")
     logs.check_values({listed: 4, other: 4, "0.25": 4, "0.75": 4, "NA": 4}, {listed: 4})
+
+
+@mark_known_issue("ignored-attribute-has-two-spellings")
+def test_other_spelling_of_a_number_beside_a_word_is_not_omitted(logs):
+    logs.add_file(["0.5", "0.50", "unknown"], suffix="csv")
+    with contextlib.suppress(InvalidInputError):
+        if (row_count := logs.train_model(where="key=0.5")[0].metadata.row_count) != 8:
+            raise KnownIssueError(f"row_count={row_count}, expected 8 or a refusal")
 
 
 def test_long_identifiers_are_not_rounded_to_one_number(logs):
