@@ -68,7 +68,7 @@ Still undetected: a rerun that differs in both its time options and its files, a
 
 ## A rerun that also changes rows
 
-The bottom-k sample was rejected above by reasoning, and the claim that only a hash of every row could find such a rerun was wrong. `OverlapKeys.row_samples` now has the 32 lowest row hashes of a partition, as 4 bytes each.
+A bottom-k sample was built in 95ec46f9, and [undone](bugs/bug-same-keys-are-refused-as-a-rerun.md). This section describes that commit. `OverlapKeys.row_samples` has the 32 lowest row hashes of a partition, as 4 bytes each.
 A sample scores 1 if exactly one other partition has it, 0 if it recurs in its own file, and -1 if two others have it. So logs whose rows recur by chance score low, whatever their number of distinct rows. A score of 24 is refused.
 Scoring the stored partitions too finds a rerun with smaller files than the original.
 
@@ -82,8 +82,6 @@ Three consecutive files of the two whole samples were then shuffled into two new
 | 20% | 176 |
 
 The samples take 1 ns of CPU time per row in batches of 65,536 distinct rows, and up to 28 ns if there are 1,000 distinct rows or fewer. Comparing them takes 0.6 ms for 1,344 partitions, 1.9 ms for 4,032 and 0.1 s for 30,000.
-An identity grows by 130 bytes, so `test_identity_of_a_large_partition_is_small` allows 1,180, and `test_stored_identity_never_changes` has a new hash for the fields that 0.4.0 lacks.
-`test_same_features_with_other_labels_are_other_rows` changed one label, which is now a rerun, and changes all of them.
+An identity grows by 130 bytes.
 
-Two tables of the same keys without event times are now refused if three quarters of their rows are equal, in any order. They already were in the same order, and need `--append`.
-A rerun that changes half of its rows is the same input as such a table. A first file that is much smaller than the stored ones has no samples below theirs. `test_rerun_with_few_equal_rows_in_each_file_is_found` is expected to fail for both.
+The wrong guess was that only tables without event times would be refused by mistake. None of the measured files had one row per key.

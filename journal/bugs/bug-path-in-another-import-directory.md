@@ -14,6 +14,6 @@
 
 **Open.** Two pairs of situations give an import the same listing and the same rows, so each has a test that is expected to fail.
 
-- A disk that returns under another node id and path is the same as a new worker's disk. Its corrected file is refused if most rows are unchanged, and otherwise added: `test_correction_on_a_disk_that_returns_under_other_names_is_not_added`.
+- A disk that returns under another node id and path is the same as a new worker's disk. Its corrected file is refused if it shares a run with the old rows, and otherwise added: `test_correction_on_a_disk_that_returns_under_other_names_is_not_added`.
 - A second shared file system with the same mount path and root inode is the same as a rewritten file on the first: `test_overwrite_keeps_the_partition_of_another_shared_file_system`.
   Requiring similar rows would refuse each backfill of a column on a file system that over 8 workers share. The `f_fsid` of `statvfs` can follow a device number, which would make a returning disk look new. Neither was built.

@@ -10,5 +10,5 @@
 
 **Tests.** `tests/ingest/test_reordered_rows.py`; `test_rerun_of_an_hour_is_refused_until_it_replaces_the_first_run`, `test_copy_in_another_hive_directory_is_refused_unless_it_may_be_chance`.
 
-**Second fix.** A rerun that also added or changed a row still counted twice. [Samples of the rows](../reordered-rows.md#a-rerun-that-also-changes-rows) now find it, as `test_rerun_that_changes_some_rows_is_found` shows.
-`test_rerun_with_few_equal_rows_in_each_file_is_found` is expected to fail for what remains.
+**Open.** A rerun that also adds or changes a row still counts twice. [Samples of the rows](../reordered-rows.md#a-rerun-that-also-changes-rows) found it, but [refused routine tables](bug-same-keys-are-refused-as-a-rerun.md) and were removed.
+`test_rerun_that_changes_some_rows_is_found` is expected to fail.

@@ -217,4 +217,4 @@ def test_partition_of_an_earlier_release_gets_the_same_relations(store, monkeypa
 
 def test_identity_of_a_large_partition_is_small(store):
     identity = store.write_partition("log", range(100_000)).row_identity
-    assert len(msgspec.msgpack.encode(identity)) <= 1180
+    assert len(msgspec.msgpack.encode(identity)) <= 1050

@@ -86,6 +86,6 @@ def test_only_the_logarithms_of_hashing_version_1_are_rounded(version):
 def test_stored_identity_never_changes():
     keys = np.arange(200)
     identity = compute_identity(create_rows(np.c_[keys, keys % 2], keys % 3, keys + 1, keys / 4))
-    assert xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(identity)) == "9c3341b820369215"
+    assert xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(identity)) == "dc2b8038ce3843d0"
     earlier = msgspec.structs.astuple(identity)[:-1]
     assert xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(earlier)) == "3bfe8f62ede87095"

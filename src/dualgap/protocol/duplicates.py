@@ -9,7 +9,7 @@ import numpy as np
 
 from dualgap.errors import ConflictError
 from dualgap.protocol.records import Partition
-from dualgap.protocol.reordered_rows import find_reordered_rows, find_shared_samples
+from dualgap.protocol.reordered_rows import find_reordered_rows
 from dualgap.rows.row_identity import OverlapKeys
 
 _NO_KEYS = OverlapKeys(0, False)
@@ -80,7 +80,6 @@ def find_overlap(
         _find_repeated_end,
         _find_equal_bytes,
         _find_filtered_rows,
-        _find_changed_copy,
     ):
         if new and (overlap := find_pair(partitions, len(stored))):
             return overlap
@@ -166,19 +165,6 @@ def find_reordered_copy(partitions: Sequence[Partition], stored_count: int) -> O
         "files, and they would count twice"
     )
     return Overlap(group[0], others[0], reason, groups)
-
-
-def _find_changed_copy(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:
-    """A rerun in another order may also add, remove or change some rows."""
-    if not (indices := find_shared_samples(list(map(_get_keys, partitions)), stored_count)):
-        return None
-    index, *others = indices
-    rest = f" and {len(others) - 1} more files" if others[1:] else ""
-    if index > others[0] and index >= stored_count:
-        reason = f"most of its rows are also in {{}}{rest}, and would count twice"
-        return Overlap(partitions[index], partitions[others[0]], reason)
-    reason = f"most rows of {{}} are also in this file{rest}, and would count twice"
-    return Overlap(partitions[others[-1]], partitions[index], reason)
 
 
 def _find_equal_bytes(partitions: Sequence[Partition], stored_count: int) -> Overlap | None:

@@ -1,8 +1,7 @@
 """Finds two sets of files with the same rows, as after an upstream job has run twice.
 
 The files of one run are consecutive in some order, and row_sum is additive. So two disjoint ranges
-of partitions have the same rows if they have the same sum. A rerun that also changes some rows is
-found by the samples of its rows.
+of partitions have the same rows if they have the same sum.
 """
 
 import re
@@ -14,13 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.protocol.records import Partition
-from dualgap.rows.row_identity import SAMPLED_ROW_COUNT, OverlapKeys
+from dualgap.rows.row_identity import OverlapKeys
 
 # Up to 2,048 partitions, a range may have any length. With 30,000 it has at most 139.
 MAX_RANGE_COUNT = 2**22
 FILTER_BIT_COUNT = 20
-# Independent draws from any distribution of rows have an expected score below 0.4 per sample.
-MIN_SHARED_SAMPLE_COUNT = 3 * SAMPLED_ROW_COUNT // 4
 # The first number of a file's name, which counts the files of a run in part-00007-RUN.parquet.
 FIRST_NUMBER = re.compile(r"\d+([^/]*)$")
 # For names such as clicks-2026010505-7-RUN.csv.
@@ -105,27 +102,3 @@ def _select_range_sums(
         is_candidate[hash_sums(nearby[length:] - nearby[:-length])] = True
     range_sums = (sums[length:] - sums[:-length] for length in lengths)
     return np.concatenate([x.compress(is_candidate.take(hash_sums(x))) for x in range_sums])
-
-
-def find_shared_samples(keys: Sequence[OverlapKeys], stored_count: int) -> list[int]:
-    """Return the index of a partition whose rows are mostly in others, and then theirs, or [].
-
-    One of them is at least stored_count. A row that is in exactly two partitions is evidence of a
-    copy, and one that is in more shows that equal rows recur in these logs.
-    """
-    samples = np.frombuffer(b"".join(item.row_samples for item in keys), "<u4")
-    owners = np.repeat(np.arange(len(keys)), [len(item.row_samples) // 4 for item in keys])
-    ascending = np.sort(samples)
-    if len(repeated := ascending[1:][ascending[1:] == ascending[:-1]]) < MIN_SHARED_SAMPLE_COUNT:
-        return []
-    is_shared = np.isin(samples, repeated)
-    samples, owners = samples[is_shared], owners[is_shared]
-    _, groups, counts = np.unique(samples, return_inverse=True, return_counts=True)
-    is_pair = counts[groups] == 2
-    partners = np.bincount(groups, owners).astype(int)[groups] - owners
-    scores = np.bincount(owners, np.where(is_pair, 1, -1))
-    for index in reversed(np.flatnonzero(scores >= MIN_SHARED_SAMPLE_COUNT).tolist()):
-        others = np.unique(partners[is_pair & (owners == index)]).tolist()
-        if max(index, *others) >= stored_count:
-            return [index, *others]
-    return []

@@ -9,7 +9,6 @@ sequence keeps the anchors of its windows of the lowest ranks, so shared rows gi
 journal/row-identity.md and journal/reordered-rows.md have the measurements behind the constants.
 """
 
-from collections import Counter
 from dataclasses import dataclass
 from types import ModuleType
 from typing import Any
@@ -41,7 +40,6 @@ START_RUN_COUNT = EDGE_WINDOW_RUN_COUNT + EDGE_ANCHOR_COUNT - 1
 END_RUN_COUNT = EDGE_WINDOW_RUN_COUNT + EDGE_ANCHOR_COUNT * (EDGE_ANCHOR_COUNT - 1)
 TAIL_RUN_COUNT = START_RUN_COUNT + END_RUN_COUNT
 FEATURE_ANCHOR_COUNT = 16
-SAMPLED_ROW_COUNT = 32
 # The last bits of the logarithms of hashing version 1 differ by CPU.
 ROUNDED_LOGARITHM_BIT_COUNT = 20
 
@@ -51,7 +49,6 @@ class OverlapKeys(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     is_diverse means that unrelated rows have an equal row_sum only by a collision of hashes.
     The anchors of edge windows omit the lengths of runs. feature_anchors hash only features.
-    row_samples has the low 32 bits of the lowest SAMPLED_ROW_COUNT hashes, except repeated ones.
     """
 
     row_sum: int
@@ -59,7 +56,6 @@ class OverlapKeys(msgspec.Struct, frozen=True, array_like=True, gc=False):
     start_anchors: bytes = b""
     end_anchors: bytes = b""
     feature_anchors: bytes = b""
-    row_samples: bytes = b""
 
 
 class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -89,7 +85,6 @@ class RowSketch:
     row hash, a feature hash and a length. samples has the rank, the first anchor and the count of
     each sampled window. A rank hashes only the features of a window. end_anchors are those of the
     first and the last window that has one. A window of too few distinct runs has the anchor 0.
-    lowest_rows has the lowest distinct row hashes, each with its row count.
     """
 
     row_count: int
@@ -102,7 +97,6 @@ class RowSketch:
     tail_runs: Hashes
     samples: Hashes
     end_anchors: Hashes
-    lowest_rows: Hashes
 
     def create_identity(self, specification: FeatureSpecification) -> RowIdentity:
         """Rows that mostly repeat a cycle of features get no anchors: other logs have them too."""
@@ -141,7 +135,6 @@ class RowSketch:
             _hash_windows(start_windows, size),
             _hash_windows(end_windows, size),
             _hash_windows(feature_windows, size) + _encode_hashes(ranks[ranks[:, 1] != 0, 0]),
-            self.lowest_rows[self.lowest_rows[:, 1] == 1, 0].astype("<u4").tobytes(),
         )
 
 
@@ -189,7 +182,6 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
     digests = kernels.accumulate_digests(row_hashes)
     first_indices = kernels.find_first_distinct(row_hashes, DIVERSE_ROW_COUNT)
     runs = kernels.list_runs(row_hashes, feature_hashes)
-    samples, end_anchors = kernels.sample_windows(runs)
     sketch = RowSketch(
         rows.row_count,
         int(digests[-1]),
@@ -199,27 +191,9 @@ def sketch_rows(rows: Rows, specification: FeatureSpecification) -> tuple[RowSke
         np.column_stack([row_hashes[first_indices], first_indices.astype(np.uint64)]),
         runs[: WINDOW_RUN_COUNT + 1].copy(),
         runs[-TAIL_RUN_COUNT:].copy(),
-        samples,
-        end_anchors,
-        _count_lowest_rows(row_hashes),
+        *kernels.sample_windows(runs),
     )
     return sketch, digests
-
-
-def _count_lowest_rows(row_hashes: Hashes) -> Hashes:
-    """Hashes are uniform, so few are below a limit that is raised until it admits enough."""
-    limit = 2**64 * 4 * SAMPLED_ROW_COUNT // len(row_hashes)
-    while True:
-        selected = row_hashes if limit >= 2**64 else row_hashes[row_hashes < np.uint64(limit)]
-        hashes, counts = np.unique(selected, return_counts=True)
-        if len(hashes) >= SAMPLED_ROW_COUNT or len(selected) == len(row_hashes):
-            return np.column_stack([hashes, counts.astype(np.uint64)])[:SAMPLED_ROW_COUNT]
-        limit *= 16
-
-
-def _merge_lowest_rows(first: Hashes, second: Hashes) -> Hashes:
-    counts = Counter(dict(first.tolist())) + Counter(dict(second.tolist()))
-    return np.array(sorted(counts.items())[:SAMPLED_ROW_COUNT], np.uint64)
 
 
 def _list_extra_bits(rows: Rows) -> Hashes:
@@ -262,7 +236,6 @@ def merge_sketches(first: RowSketch, second: RowSketch) -> RowSketch:
         _join_runs(first.tail_runs, second.tail_runs)[-TAIL_RUN_COUNT:],
         merged_samples[:ANCHOR_COUNT],
         np.concatenate([end_anchors[:1], end_anchors[-1:]]),
-        _merge_lowest_rows(first.lowest_rows, second.lowest_rows),
     )
 
 
