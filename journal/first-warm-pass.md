@@ -59,6 +59,9 @@ Together, on seeds that were not used for tuning, in three consecutive hours wit
 
 The 24 warm starts of the four logistic L2 cases of `benchmarks.warm_table` (200,000 rows, three seeds) took 65 exchanges instead of 66 on one worker, 133 as before on 8, and 126 instead of 128 on 20.
 Only the counter's window step on 8 workers rose, from 22 to 23. `tests/solver/test_first_warm_pass.py` covers the curvature, the anchor's step and the choice of an evaluation.
+With 400,000 rows on 80 workers, the warm starts took 115 instead of 118.
+
+**Cost.** In three alternating runs on a loaded machine, a warm start's first pass took 376 to 408 ns per row instead of 350 to 402, and a cold pass 302 to 303 instead of 281 to 303.
 
 ## Failed attempts
 
