@@ -99,3 +99,15 @@ A mistake in measuring: the new code first ran on data of 0.4.0. Its leader then
 |---|---|
 | `test_statistics_that_would_overrun_a_deadline_move_blocks_before_the_first_pass` | Now `test_first_pass_omits_no_row_and_blocks_move_only_if_it_confirms_slow_statistics`, with the same slowdowns. The blocks move one pass later, and that pass must have all rows |
 | `test_only_a_very_slow_one_of_few_owners_is_overdue` | Now `test_very_slow_one_of_few_owners_gets_its_time_limit_before_any_report` |
+
+## The cost of the threads' lower priority
+
+Other programs on a worker's cores gain from nice +3 too. These are refreshes with one two-thread worker, one server and about 2 million features, on four cores:
+
+| Seconds, in two alternating runs of two refreshes | 8e58e4e6 | With nice +3 | Without |
+|---|---|---|---|
+| Beside four busy loops | 3.95 to 4.46 | 4.97 to 5.35 | 4.38 to 4.63 |
+| CPU time of the worker and the server there | 4.4 to 5.0 | 4.8 to 5.2 | 4.8 to 5.2 |
+
+On free cores, with four threads and 5.2 million features, a refresh took 3.8 to 4.4 s at 8e58e4e6, and 3.9 to 4.2 s with nice +3. The worker used 3 to 7% more CPU time.
+The priority stays, because it keeps a starved worker's heartbeats. Raising that of the event loop instead would need `CAP_SYS_NICE`.

@@ -108,6 +108,8 @@ The first five follow the push of the statistics, and take about 2.5 s of the wa
 | Set the records in vectors, from constants that are copied for 256 features | 10.4 ns per feature instead of 18.4, but only as a second kernel for compact records without L1 or momentum. It would save 0.3 s |
 | A longer prefetch distance there | No change. The loop takes as long with all records in the cache |
 
+One uncoded binary entry of a dense feature still leaves a worker without copies, as before these changes. It tries again after each change of its blocks, which costs up to one copy of its rows per job.
+
 Wrong guess: that a shift would be several times cheaper than a copy. On this machine, whose L3 cache can hold the bitmap, it saves little more than the first touch.
 
 ## Tests
