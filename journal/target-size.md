@@ -305,3 +305,10 @@ The ranked copies, the coded models and the scheduler have changed, and none has
 1. How long is a refresh, and does one pass still certify it?
 2. Do the copies survive a refresh within 32 GB, and does the audit match?
 3. Do the readers finish with the certificate, although they start later?
+
+## Questions for the second run of 400 workers
+
+Both remedies depend on the numbers of rows and servers, and have run only in one process or with four servers.
+
+1. Do three refreshes certify in one pass with [the new first pass](first-warm-pass.md)?
+2. Is a slow server found, and no healthy one?
