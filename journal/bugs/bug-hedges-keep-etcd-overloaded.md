@@ -8,7 +8,7 @@ After the limit had ended, the members kept using 0.7 to 1.0 cores instead of 0.
 **Cause.** A call started a further attempt every 0.15 s, up to 13, and cancelled the losers. HTTP/1.1 cancels by closing the connection, so each attempt needed a TLS handshake. Once the members took longer than 0.15 s,
 about 150 handshakes a second kept them that slow.
 
-**Fix.** The hedge delay is four times the mean latency, from 0.15 to 1 s, as for the servers. A call that times out raises it too, because under overload none may succeed.
+**Fix.** The hedge delay is four times the mean latency, as for the servers, from 0.15 to 1 s, or [0.67 s with five members](bug-hedges-never-reach-a-live-member.md). A call that times out raises it too, because under overload none may succeed.
 
 | Variant | Longest time without a commit in the 10 s after the limit |
 |---|---|

@@ -2,6 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
+from collections import Counter
+
+import pytest
 
 from dualgap.consensus.etcd_store import MIN_HEDGE_DELAY, EtcdStore
 from dualgap.errors import UnavailableError
@@ -9,6 +13,7 @@ from dualgap.runtime.concurrency import gather_results, get_loop_time
 from tests.storage.fakes import measure_duration, use_virtual_time
 
 ENDPOINTS = ("https://a", "https://b", "https://c")
+FIVE_ENDPOINTS = (*ENDPOINTS, "https://d", "https://e")
 REQUEST_SECONDS, HANDSHAKE_SECONDS = 0.002, 0.02
 
 
@@ -27,7 +32,7 @@ class Gateway:
     """As with HTTP/1.1, a request that ends without a reply closes its connection."""
 
     def __init__(self, core):
-        self._core, self._idle_counts = core, dict.fromkeys(ENDPOINTS, 0)
+        self._core, self._idle_counts = core, Counter()
 
     async def call_member(self, endpoint, method, body, timeout):
         is_new = not self._idle_counts[endpoint]
@@ -45,14 +50,23 @@ class Gateway:
         return ""
 
 
-def create_store(core):
-    store = EtcdStore(ENDPOINTS, None)
+def create_store(core, endpoints=ENDPOINTS):
+    store = EtcdStore(endpoints, None)
     store._gateway = Gateway(core)
     return store
 
 
+async def create_store_after_outage(core, endpoints, timeout_count):
+    store, core.paused_endpoints = create_store(core, endpoints), set(endpoints)
+    for _ in range(timeout_count):
+        with pytest.raises(UnavailableError):
+            await store.put_value("key", b"value")
+    return store
+
+
+@pytest.mark.parametrize("endpoints", [ENDPOINTS, FIVE_ENDPOINTS])
 @use_virtual_time
-async def test_members_recover_from_a_stall():
+async def test_members_recover_from_a_stall(endpoints):
     async def write_values(store):
         while get_loop_time() < end_time:
             with contextlib.suppress(UnavailableError):
@@ -65,7 +79,8 @@ async def test_members_recover_from_a_stall():
         await core.run_work(3.0)
 
     core, success_times, end_time = SharedCore(), [], get_loop_time() + 30.0
-    await gather_results([stall_members(), *(write_values(create_store(core)) for _ in range(12))])
+    stores = [create_store(core, endpoints) for _ in range(12)]
+    await gather_results([stall_members(), *map(write_values, stores)])
     assert sum(time > end_time - 5.0 for time in success_times) > 12 * 40
 
 
@@ -81,3 +96,27 @@ async def test_hedge_delay_is_short_again_after_an_outage():
         await store.put_value("key", b"value")
     core.paused_endpoints = {ENDPOINTS[1]}
     assert await measure_duration(store.put_value("key", b"value")) < 1.5 * MIN_HEDGE_DELAY
+
+
+@pytest.mark.parametrize("endpoints", [ENDPOINTS, FIVE_ENDPOINTS])
+@use_virtual_time
+async def test_first_call_after_an_outage_succeeds_with_any_silent_minority(endpoints):
+    for silent_endpoints in itertools.combinations(endpoints, len(endpoints) // 2):
+        store = await create_store_after_outage(core := SharedCore(), endpoints, 10)
+        core.paused_endpoints = set(silent_endpoints)
+        await store.put_value("key", b"value")
+
+
+@pytest.mark.parametrize("caller_count", [1, 5])
+@pytest.mark.parametrize("endpoints", [ENDPOINTS, FIVE_ENDPOINTS])
+@use_virtual_time
+async def test_second_call_after_an_outage_finds_the_only_reachable_member(endpoints, caller_count):
+    async def write_twice(store):
+        with contextlib.suppress(UnavailableError):
+            await store.put_value("key", b"value")
+        await store.put_value("key", b"value")
+
+    for endpoint in endpoints:
+        store = await create_store_after_outage(core := SharedCore(), endpoints, 10)
+        core.paused_endpoints.remove(endpoint)
+        await gather_results(write_twice(store) for _ in range(caller_count))

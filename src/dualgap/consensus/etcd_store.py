@@ -14,7 +14,7 @@ from dualgap.runtime.tasks import CompletionQueue, TaskSet
 from dualgap.storage.server_health import HedgeTimer
 
 KEY_PREFIX = b"dualgap/"
-MIN_HEDGE_DELAY, MAX_HEDGE_DELAY = 0.15, OPERATION_TIMEOUT / 2
+MIN_HEDGE_DELAY = 0.15
 
 
 def _encode_bytes(value: bytes) -> str:
@@ -62,6 +62,7 @@ class EtcdStore:
 
     Each loser closes its connection, so the next hedge needs a TLS handshake. The delay grows with
     the latency and after timeouts, because those handshakes would keep slow members overloaded.
+    Each call still tries a majority, and after a timeout the next call starts with the others.
     """
 
     def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
@@ -70,6 +71,8 @@ class EtcdStore:
         self._gateway = EtcdGateway(tls)
         self._preferred_index = 0
         self._hedge_timer = HedgeTimer(MIN_HEDGE_DELAY)
+        self._majority_count = len(endpoints) // 2 + 1
+        self._max_hedge_delay = OPERATION_TIMEOUT / self._majority_count
         self._store_id: str | None = None
 
     async def read_store_id(self) -> str:
@@ -173,7 +176,8 @@ class EtcdStore:
                 index = (first_index + len(attempts)) % len(self._endpoints)
                 call = self._call_member(self._endpoints[index], method, body, timeout)
                 attempts[calls.start_task(call)] = index, get_loop_time()
-                while task := await calls.poll_task(min(MAX_HEDGE_DELAY, self._hedge_timer.delay)):
+                hedge_delay = min(self._max_hedge_delay, self._hedge_timer.delay)
+                while task := await calls.poll_task(hedge_delay):
                     try:
                         reply = task.result()
                     except UnavailableError as error:
@@ -185,7 +189,9 @@ class EtcdStore:
                         self._preferred_index, start_time = attempts[task]
                         self._hedge_timer.record_latency(get_loop_time() - start_time)
                         return reply, len(attempts)
-        self._hedge_timer.record_latency(MAX_HEDGE_DELAY / 2)
+        self._hedge_timer.record_latency(self._max_hedge_delay / 2)
+        if self._preferred_index == first_index:  # Otherwise a concurrent call has changed it.
+            self._preferred_index = (first_index + self._majority_count) % len(self._endpoints)
         cause = f"etcd is unavailable after timeout={OPERATION_TIMEOUT} s: {cause}"
         raise await self._create_outage_error(cause)
 
