@@ -24,6 +24,7 @@ the lease when the event loop has not done so for 0.4 s, for up to 25 s, and onl
 
 With two coordinators, a signal handler kept the leader's event loop busy for 3 s, eight times, and the leader was then paused. That gave five terms and a failover of 3.2 s on SQLite and 3.4 s on etcd before,
 and one term and 1.4 and 1.6 s afterwards (one run each). The tests are in `tests/consensus/test_renewal_thread.py`. The cost is a thread that wakes eight times a second, and a leader in an endless loop is replaced after 27 s instead of 2.
+So is one whose loop is blocked while another of its threads computes: with the real clock, that lease was renewed throughout a stall of 6 s. A blocked loop in an idle process got no renewal.
 
 **Open.** If the thread is late too, as when one call holds the GIL for 1.6 s, the backoff still applies, and so does its slow failover. Without it, such leaders would replace each other for ever.
 `test_frozen_leader_is_replaced_within_two_seconds_after_overloaded_terms`, which has no thread, is expected to fail. [partial-partitions.md](../partial-partitions.md) has the earlier attempts.
