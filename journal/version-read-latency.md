@@ -21,6 +21,9 @@ To the witnesses, a query for a superseded record is a late message of the last 
 [round-overhead.md](round-overhead.md) had rejected the range request, on one machine, where it gained nothing. Its objection holds: if a majority of witnesses has old disks
 and runs without a catch-up, beyond the promises, a paused member is no longer a second protection.
 
+The simulator's range requests are never stale. In a second reader's experiment, every third one returned a record up to seven values old, and 400 seeds passed. That needed the checker's rule for rollbacks,
+under which a swap counts as committed once something depends on it. With the swap itself as the commit, one of 200 seeds failed: a request that began before any witness had a swap's record got its parent, which is linearizable.
+
 | Rejected | Why |
 |---|---|
 | A serializable read, which saves two more round trips | Reads would succeed while etcd has no quorum, unlike all changes |
