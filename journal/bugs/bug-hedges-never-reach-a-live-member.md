@@ -18,4 +18,7 @@ After a timeout, the next call starts behind that majority, so two calls try eve
 **Tests.** In `tests/consensus/test_etcd_overload.py`, `test_first_call_after_an_outage_succeeds_with_any_silent_minority` and
 `test_second_call_after_an_outage_finds_the_only_reachable_member` fail without the fix. The model of the overload now also runs with five members.
 
+On real processes, the tester's scenario had reads again within 1.1 s in eight variants: paused or cut-off members, with and without the outage, and other pairs.
+The overload with TLS still ends. In the earlier bug's setup, the longest time without a commit after the limit was 2.4 and 2.1 s with three members, and 3.9 s twice with five.
+
 **Cost.** With five members, a call that times out makes three attempts instead of two.
