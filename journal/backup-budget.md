@@ -51,11 +51,14 @@ Mean seconds of an attempt, and its extra work. 400 workers have 4 slow ones and
 The last two also take the end of the wait from the owners' own times instead of the leader's, which had been a heartbeat late.
 
 **A strict budget does not hold for the target size.** Three slow owners of 64 use all of it, at three times their rows' share. Others become slow in two of three passes, and the attempt then waits for them.
-Only cheaper tasks can lower that 31%. The wait costs the statistics 0.5 s, because a slow preparation is recognized later.
+Only cheaper tasks can lower that 31%.
 
 Wrong guess: that the typical times of the fastest owners were the cause. Correcting them changed nothing, because the pulls' ends are spread so widely that many owners are far beyond any median.
 
-Not built: a worker's own measurement of its wait. The count of waiting owners says the same without a message, and an owner that waits alone, as behind a bad link, should be raced.
+A second wrong guess: that the count of waiting owners needs no measurement on the worker. It also excused a slow worker that was numbering its features, which cost the statistics 0.5 s.
+A model tester showed that an existing test then passed only with the new model, by 3.95 against a limit of 4. Heartbeats now have the time that a task has waited for shards, and only that is excused: 7.1 s instead of 7.5,
+with the other columns unchanged. Excusing a quarter or three eighths of the owners instead gave 7.4 and 7.2, and the latter brought the cascade back. An owner that waits alone, as behind a bad link, is still raced.
+This last change has not run on separate machines.
 
 ## Fewer tasks for each owner
 
@@ -73,7 +76,7 @@ The limit is now 10. I had expected more tasks to help, because a late slowdown 
 
 ## Starting a race later
 
-At [the target size](target-size.md), five or six owners were raced 5 to 9 s into a pass of 22 s, although three were slow. The others had pulled for 2 s longer than most, which looks the same at that time.
+At [the target size](target-size.md#run-6-the-target-size-at-2d27d530), five or six owners were raced 5 to 9 s into a pass of 22 s, although three were slow. The others had pulled for 2 s longer than most, which looks the same at that time.
 A task cannot end before its worker's own, so a race now waits until twice a task's estimate before the median's end. By then a healthy owner has shown its speed, and a slow one may have recovered.
 
 | Start before the median's end | That run's costs, 38 seeds | Cheaper tasks, 48 seeds | 400, pull of 3 s |

@@ -125,6 +125,10 @@ class FluidTask:
     fraction: float = 0.0
     end_times: list[float] = field(default_factory=list)
 
+    def get_progress(self, time):
+        start_time, end_time, *_ = *self.end_times, time, time
+        return replace(self.control.get_progress(), pull_seconds=end_time - start_time)
+
 
 class FluidCluster:
     """slow_count workers are slow, and others are selected every SELECTION_SECONDS.
@@ -260,7 +264,7 @@ class FluidCluster:
                 if (step + index) % round(HEARTBEAT_SECONDS / STEP_SECONDS) == 0:
                     member, task = self.membership.members[key], self.tasks[key].get(key)
                     member.last_heartbeat_time = time
-                    member.load.progress = (task.control.get_progress(),) if task else ()
+                    member.load.progress = (task.get_progress(time),) if task else ()
 
     def _list_running_tasks(self, worker_id):
         """Return the ids of its running backup tasks, and of all that transfer."""

@@ -40,6 +40,10 @@ def record_heartbeats(times, owner_id, progress, time):
         times.record_progress(owner_id, replace(progress), time)
 
 
+def create_pull_progress(seconds):
+    return TaskProgress(ATTEMPT_ID, (seconds,), pull_seconds=seconds)
+
+
 def compute_deadlines(*arguments, **options):
     return create_times(*arguments, **options).compute_deadlines()
 
@@ -92,7 +96,7 @@ def test_worker_with_more_rows_gets_more_time():
     ],
 )
 def test_forecast_follows_the_recent_speed(seconds, fraction, row_seconds, expected):
-    times = create_times([10.0] * 56, 64)
+    times = create_times([10.0] * 7, 64)
     record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, seconds, fraction, row_seconds), 10.0)
     assert times.forecast_owners(10.0) == {"63": pytest.approx(expected, abs=0.01)}
 
@@ -100,13 +104,15 @@ def test_forecast_follows_the_recent_speed(seconds, fraction, row_seconds, expec
 def test_owners_that_wait_for_the_servers_together_are_not_slow():
     times = create_times([10.0] * 7, 64)
     for index in range(7, 64):
-        record_heartbeats(times, str(index), TaskProgress(ATTEMPT_ID, (10.0,)), 10.0)
+        record_heartbeats(times, str(index), create_pull_progress(10.0), 10.0)
     assert set(times.forecast_owners(10.0).values()) == {18.0}
+    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (10.0,)), 10.0)
+    assert times.forecast_owners(10.0)["63"] > 50  # It computes, and does not wait.
     for index in range(7, 63):
         record_heartbeats(times, str(index), TaskProgress(ATTEMPT_ID, (12.0, 0.5)), 12.5)
-    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (12.5,)), 12.5)
+    record_heartbeats(times, "63", create_pull_progress(12.5), 12.5)
     assert times.forecast_owners(12.5)["63"] < 24
-    record_heartbeats(times, "63", TaskProgress(ATTEMPT_ID, (18.0,)), 18.0)
+    record_heartbeats(times, "63", create_pull_progress(18.0), 18.0)
     assert times.forecast_owners(18.0)["63"] > 50
 
 

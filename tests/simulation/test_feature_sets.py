@@ -26,7 +26,8 @@ def test_seeds_reach_every_kind_of_pull(monkeypatch):
         )
         if reply.changes:
             counts["changed_scales"] += query.known[1] != reply.key[1]
-            counts["changed_set" if query.known != reply.key else "added"] += bool(reply.values)
+            name = "changed_set" if query.known[0] != reply.key[0] else "added"
+            counts[name] += bool(reply.values)
         return reply
 
     monkeypatch.setattr(ModelSource, "select_model", record_selection)

@@ -1,9 +1,12 @@
+import asyncio
+import random
 from types import SimpleNamespace
 
 import pytest
 
 from dualgap.training.messages import ShardServers
 from dualgap.worker.attempt_control import AttemptControl
+from tests.simulation.loop import Scheduler
 
 
 @pytest.mark.parametrize(("last_fraction", "row_seconds"), [(1.0, 10.0), (0.9, 60.0)])
@@ -35,3 +38,19 @@ def test_remaining_time_of_the_encoding_follows_the_recent_shards(shard_count, e
         assert not control.start_shard()
     state.time += 0.005
     assert control.get_progress().remaining_seconds == pytest.approx(expected, rel=0.02)
+
+
+def test_progress_has_the_time_in_which_any_shard_is_awaited():
+    async def run_calls():
+        request = SimpleNamespace(attempt_id=(1, 1), shards=ShardServers.create("ab"), timeout=9)
+        control = AttemptControl(request, lambda: scheduler.time)
+        await asyncio.sleep(1)
+        first = asyncio.create_task(control.call_shard(0, lambda _: asyncio.sleep(2)))
+        await asyncio.sleep(1)
+        assert control.get_progress().pull_seconds == pytest.approx(1, abs=0.01)
+        await asyncio.gather(first, control.call_shard(1, lambda _: asyncio.sleep(2)))
+        await asyncio.sleep(5)
+        assert control.get_progress().pull_seconds == pytest.approx(3, abs=0.01)
+
+    scheduler = Scheduler(random.Random(0), 0.0)
+    scheduler.run_coroutine(run_calls())

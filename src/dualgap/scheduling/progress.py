@@ -42,7 +42,7 @@ def estimate_stages(
      follows from the time by which it is overdue.
 
     A slowdown by up to the factor contention is due to other tasks, and is assumed to end.
-    A preparation is not overdue before waiting_seconds.
+    A wait for the servers makes no preparation overdue before waiting_seconds.
     """
 
     def estimate_total(seconds: float, expected: float, limit: float) -> float:
@@ -54,7 +54,8 @@ def estimate_stages(
     sending = typical.sending * slowdown
     match progress.seconds:
         case [preparation]:
-            expected = max(typical.preparation, min(preparation, waiting_seconds))
+            excused = min(preparation, waiting_seconds, typical.preparation + progress.pull_seconds)
+            expected = max(typical.preparation, excused)
             total = estimate_total(
                 preparation, expected, max(expected, typical.preparation * contention)
             )

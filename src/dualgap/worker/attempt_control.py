@@ -46,6 +46,8 @@ class AttemptControl:
         self._samples: list[tuple[float, float]] = []
         self._get_fraction: Callable[[], float] = float
         self._shard_times: list[float] = []
+        # The time in which any call was running, until _call_time.
+        self._call_seconds = self._call_time = 0.0
         self._calls: dict[int, asyncio.Timeout] = {}
 
     def revise_attempt(self, revision: ReviseAttempt) -> None:
@@ -92,7 +94,8 @@ class AttemptControl:
         times, samples = [*self._stage_times, self._get_time()], list(self._samples)
         seconds = tuple(max(0.0, end - start) for start, end in pairwise(times))
         if len(samples) < 2 or len(seconds) < 2:
-            return TaskProgress(self.request.attempt_id, seconds)
+            self._update_call_seconds()
+            return TaskProgress(self.request.attempt_id, seconds, pull_seconds=self._call_seconds)
         end_time, fraction = samples[-1]
         # The work after the last row says nothing about the speed. It may include another scan.
         is_complete = len(seconds) > 2 or not fraction <= self._get_fraction() < 1
@@ -106,6 +109,11 @@ class AttemptControl:
         return TaskProgress(
             self.request.attempt_id, seconds, fraction, row_seconds, remaining_seconds
         )
+
+    def _update_call_seconds(self) -> None:
+        time = self._get_time()
+        self._call_seconds += time - self._call_time if self._calls else 0.0
+        self._call_time = time
 
     def _estimate_encoding_seconds(self, time: float) -> float:
         """After the last shard, the pushes are expected to take as long again as so far."""
@@ -121,6 +129,7 @@ class AttemptControl:
         end_time = self._get_time() + self.request.timeout
         while True:
             address = self.addresses[index]
+            self._update_call_seconds()
             try:
                 async with asyncio.timeout(None) as self._calls[index]:
                     return await call(address)
@@ -130,5 +139,6 @@ class AttemptControl:
             except TimeoutError:
                 continue  # The shard has moved.
             finally:
+                self._update_call_seconds()
                 del self._calls[index]
             await asyncio.sleep(RETRY_SECONDS)
