@@ -12,6 +12,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [method.md](method.md) | One controller for real and generated data | Current, except for absent workers: error-feedback.md. newton-step.md adds a step |
 | [error-feedback.md](error-feedback.md) | Rounds with slow, absent and lost workers, and after suspensions | Current |
 | [newton-step.md](newton-step.md) | The leader's Newton step on the frequent features, and the `rho` that it allows | Current |
+| [first-warm-pass.md](first-warm-pass.md) | Why refreshes on 400 workers missed their certificate, and why their second pass stalled | Current |
 | [large-jobs.md](large-jobs.md) | Why large refreshes diverged or missed their gap, the lasso's margin, and small hinge jobs | Current |
 | [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | The dense block and incremental warm starts are current. Rows and threads: replaced by row-pass.md. Payloads and shards: by feature-sets.md and shard-state.md |
 | [exchange-formats.md](exchange-formats.md) | A design for shards, payloads, duals and certificates around the row engine | Built with changes, which its first table lists |

@@ -306,9 +306,91 @@ The ranked copies, the coded models and the scheduler have changed, and none has
 2. Do the copies survive a refresh within 32 GB, and does the audit match?
 3. Do the readers finish with the certificate, although they start later?
 
+## Run 6: the target size, at 2d27d530
+
+The layout of run 5, with 40 idle seconds before each refresh, and without a preemption. One run, which took 470 core-hours. **It is slower than run 5 in every stage, and shows no gain.**
+The hypervisor took a median 18% of the workers' busy time, and 3% to 42% by machine; run 5 did not record that. The audit, whose code has hardly changed, took 34% longer, and so did the cold job.
+That suggests slower machines and an unchanged product, but the two versions have not run side by side at this size, so a regression is not excluded.
+
+| Stage | Seconds | Run 5 | Limit | Import; train; readers | Passes | Gap | Core-seconds | Sent GB |
+|---|---|---|---|---|---|---|---|---|
+| Cold | 598 | 438 | 179 | 195; 334; 69 | 5, and an evaluation | 8.8e-5 | 115,103 | 3,415 |
+| Refresh 1 | **136** | 86 | 18.7 | 37; 98; 1.0 | 1 | 8.0e-5 | 18,298 | 240 |
+| Refresh 2 | 96 | 70 | | 13; 82; 1.1 | 1 | 6.4e-5 | 18,265 | 236 |
+| Refresh 3 | 97 | 82 | | 13; 83; 1.1 | 1 | 5.6e-5 | 18,234 | 235 |
+| Audit, which matched | 211 | 158 | | | | | 28,139 | 373 |
+
+These limits count [353 ns per row](surviving-copies.md#the-limit-of-a-pass) instead of 270.
+
+| Step | Start | 50% | 90% | Last | Computing | System | Network | Serial | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Cold: import | 9.8 | 123 | 136 | 181 | 34% | 22% | 34% | 0% | 6% | Its machine's system time |
+| Cold: round 4 | 359 | 28 | 35 | 40 | 53% | 11% | 5% | 6% | 22% | A slower machine |
+| Cold: readers | 529 | 22 | 39 | 69 | 36% | 22% | 6% | 3% | 33% | Its machine's system time, beside the fetches of spare copies |
+| Refresh 2: import, on 8 workers | 3.4 | 5.6 | 8.9 | 8.9 | 45% | 15% | 12% | 1% | 27% | A slower machine |
+| Refresh 2: statistics | 16 | 4.3 | 10 | 16 | 24% | 16% | 7% | 32% | 17% | Its machine's system time. The next were the injected slowdown |
+| Refresh 2: servers' step | 32 | 2.5 | 3.0 | 3.7 | 51% | 34% | 12% | 1% | 2% | A slower machine |
+| Refresh 2: pass | 36 | 33 | 43 | 54 | 53% | 13% | 9% | 8% | 13% | A slower machine with a backup task |
+| Refresh 2: servers' step | 90 | 2.2 | 3.0 | 4.3 | 27% | 31% | 16% | 1% | 26% | A slower machine |
+| Refresh 2: readers | 95 | 0.6 | 1.0 | 1.1 | | | | | | Their polling interval |
+
+What gained: the pull took 2.4 to 4 s instead of 6 to 9, all readers had each refresh within 1.1 s, and no node was evicted or loaded a kernel late. A version read took 28 to 52 ms, and the slowest 1% 109 to 287.
+
+### What stands in the way at the target size
+
+| Of a refresh | Seconds | Measurement |
+|---|---|---|
+| Backup tasks beside a pass | 8 to 10 on the median worker | Steps that took 16 to 19 s alone took 23 to 24. Nearly every worker had a task: three are slow at a time, others after each 30 s, and a machine that lost a third of its time looked slow too |
+| The tail of the pass | 21 to 38 | **A backup task takes about 20 s for 3 to 4 s of steps**: it loads for 3 to 15, numbers its features for 2 to 6, and pulls for 4 to 9. A worker that becomes slow late costs all of that |
+| The steps | 16 to 19 | 1,000 to 1,150 core-ns per row. Most workers had no ranked copies: the raw files had filled their disks during the import, so 4 to 5 GB of rows stayed on the heap, and left no room |
+| The statistics | 12 to 16, with a median of 4 | A third of the time is serial. Numbering the new blocks took 8 s on a slow worker, and its backup tasks 3 to 7 s. A replaced owner then pulls for 12 to 17 s in the pass, and is raced again |
+| The import | 13, and once 37 | Only a file's worker parses it. In refresh 1, one worker's disk was saturated for 27 s, and all parts waited for its file's sample or hash |
+| Two steps of the servers | 7 to 8 | Each waits for the slowest of 128 machines |
+
+Repeating whole tasks cannot reach 34 s: without any slow worker, these phases' medians add up to about 45 s. Untried are a late owner that keeps its finished rows while others take the rest, which needs passes in block order;
+helpers that keep a numbering and a model for their spare copies, which needs memory and disk that these workers lack; and statistics that are computed during the import.
+
+Wrong guess: that a model with links would predict this size. It assumed 9 s for a backup task, and had no stolen time.
+
 ## Questions for the second run of 400 workers
 
 Both remedies depend on the numbers of rows and servers, and have run only in one process or with four servers.
 
 1. Do three refreshes certify in one pass with [the new first pass](first-warm-pass.md)?
 2. Is a slow server found, and no healthy one?
+
+## The 400 workers, at 236b0d8d
+
+The same layout, on other processors. The median steps of a refresh took 3.4 s instead of 4.5. The hypervisor took a median 4% of the workers' busy time, and up to 34%. One run, which took 131 core-hours.
+
+| Stage | Seconds | 0.4.0 | Aim; at least | Import; train | Passes | The first pass's gap | Sent GB of the job |
+|---|---|---|---|---|---|---|---|
+| Cold job, without the import of 142 s | **104** | 185 | 100; 130 | | 6, and an evaluation | | 266 |
+| Refresh 1 | **44** | 70 to 74 | 24; 40 | 12.6; 31.5 | 2 | 1.8e-4 | 64 |
+| Refresh 2 | **27** | | | 8.6; 18.7 | 1 | 7.7e-5 | 44 |
+| Refresh 3 | **45** | | | 9.2; 36.1 | 2, and an evaluation | 1.08e-4 | 63 |
+| Audit, which matched | 79 | 73 | | | | | 152 |
+
+| Step of refresh 2 | Start | 50% | 90% | Last | Computing | System | Network | Waiting | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|
+| Import, on 24 workers | 1.5 | 4.9 | 6.4 | 6.6 | 59% | 19% | 10% | 12% | A slower machine |
+| Loading the new blocks' list | 10.4 | 0.3 | 0.5 | 0.6 | 2% | 5% | 0% | 92% | The leader |
+| Statistics | 11.0 | 1.0 | 2.4 | 3.5 | 57% | 11% | 11% | 20% | It mostly waited |
+| Servers' step | 14.5 | 0.6 | 0.7 | 0.9 | 42% | 27% | 27% | 4% | Its machine's system time |
+| Pass | 15.8 | 6.5 | 8.5 | 10.4 | 58% | 10% | 10% | 21% | A slower machine, with 1.7 times the core-seconds |
+| Servers' step | 26.2 | 0.3 | 0.3 | 0.8 | 20% | 18% | 46% | 16% | Its machine's system time |
+
+1. **One pass still certifies only one refresh of three.** The first gaps were 1.5e-4, 8.1e-5 and 1.25e-4 before, so the gain of 30% in one process did not carry over, and the first hour's is worse. The second pass now certifies, which saves one pass.
+2. One server was avoided, at the end of the cold job. A refresh's pass raced 0 to 11 owners, and no node was evicted or loaded a kernel late.
+3. A version read took 15 to 17 ms, and the slowest 1% 44 to 89 ms.
+4. The audit sent twice the bytes of the first run's, and took 23 s longer. The cause was not investigated.
+
+### What stands in the way on 400 workers
+
+| Of a refresh | Seconds | Measurement |
+|---|---|---|
+| A missed certificate | 10 to 15 | Two of three refreshes in both runs. The rows' residual before the first pass was 8e-5 in the two that missed, and 5.6e-5 in the third |
+| The import | 8.6 to 12.6, against 2.7 | One core parses a file of 1.6e6 rows in 3.8 core-seconds, while 376 workers are idle |
+| The pass's tail | 3 to 4.5 | Machines with 1.7 times the median's core-seconds. A backup task takes about as long as their delay |
+| The pull | 2.3 to 2.9 | [About 1.5 bytes per feature](coded-models.md) through the servers' links take 1.8 s |
+| Submission, loads and statistics | 6.5 to 9.4, against 1 | The median worker needs 1 s. The leader's plan and 400 loads take 2.4 s, and the last worker 2.5 to 4 s more |
