@@ -6,6 +6,7 @@
 
 **Cause.** Since the long gap was lowered from 60 to 7 days, such a gap needed as many later rows as would expire. The rule counted rows where it meant a whole window.
 
-**Fix.** Several files that fill all intervals of the window need only half as many rows, as after a shorter gap.
+**Open.** A fix let several files that fill all intervals of the window move it with half as many rows. A model tester then showed that 24 files of a backtest with a wrong month and 60% of the usual rows deleted all real rows.
+Both are the same input, and this bug loses no row, so the fix was undone. The window follows with the next hours. Those two seeds fail again.
 
-**Test.** `test_catch_up_after_a_long_outage_may_have_fewer_rows`.
+**Tests.** `test_catch_up_after_a_long_outage_may_have_fewer_rows` is expected to fail. `test_sparse_files_with_a_wrong_month_delete_nothing` fails with that fix.

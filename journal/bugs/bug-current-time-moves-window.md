@@ -13,4 +13,4 @@ So [that bug](bug-replacement-omits-expired-backfill.md), which loses no rows, i
 **Tests.** `test_file_with_the_current_time_does_not_expire_a_backtest` and `test_missing_hour_does_not_stop_logs_that_run_ahead_of_the_clock`.
 `test_fresh_import_omits_a_backfill_before_rows_of_today` is deleted with its rule.
 
-**Cost.** The row counts alone decide about wrong times that start within 14 h of the clock, or after a gap of up to 14 h. A longer gap of a simulation still holds its window while it includes that time.
+**Cost.** The row counts alone decide about wrong times that start within 14 h of the clock, or after a gap of up to 14 h. A longer gap of a simulation still [holds its window](bug-current-time-stops-a-simulation.md), until the clock has passed its last row.

@@ -144,9 +144,7 @@ def find_newest_interval(
         is_catch_up = seconds < DAY_SECONDS and index.populated[-1] - previous >= seconds + window
         if single_file_gap is not None and seconds >= window and not is_catch_up:
             max_ratio *= SINGLE_FILE_FACTOR if previous in single_file_gap else 1
-            later_seconds = resolution * sum(start > previous for start in index.populated)
-            is_filled = later_seconds >= window and previous not in single_file_gap
-            max_ratio *= LONG_GAP_FACTOR if seconds > MAX_OUTAGE_SECONDS and not is_filled else 1
+            max_ratio *= LONG_GAP_FACTOR if seconds > MAX_OUTAGE_SECONDS else 1
         if row_count - kept_count > max_ratio * later_count:
             return previous
     return max(index.populated, default=None)
