@@ -14,6 +14,7 @@ from dualgap.training.messages import CacheBlocks, LoadBlocks, MoveBlocks, RunAt
 from dualgap.worker.node import HANDOVER_TIMEOUT
 from tests.coordinator.jobs.experiments import WORKER_COUNT, Experiment
 from tests.coordinator.jobs.support import ENDLESS
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.network import LOST, MemoryNetwork
 from tests.simulation.runner import wait_until
 from tests.simulation.workload import Workload
@@ -319,6 +320,21 @@ def test_slow_worker_keeps_a_small_share_and_regains_it_when_it_recovers(experim
 
     experiment.run_during_job(slow_down_worker)
     assert not experiment.evicted_ids
+
+
+@mark_known_issue("very-slow-worker-is-evicted")
+def test_very_slow_worker_is_never_evicted(monkeypatch):
+    for seed in 7, 8, 11:
+        with monkeypatch.context() as patch:
+            experiment = ShareExperiment(patch, seed)
+
+            async def run_job(experiment=experiment):
+                experiment.machine.loop.slowdown_factor = 20
+                await experiment.run_job("first", gap=1e-6)
+
+            experiment.simulation.run_scenario(run_job)
+        if experiment.evicted_ids:
+            raise KnownIssueError(f"{seed=} evicted {experiment.evicted_ids}")
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])

@@ -259,7 +259,9 @@ class WorkerPool:
             if key in members and members[key].last_answered_time > self._attempt_time:
                 if key not in shared_ids:
                     self._throughput.record_missed_attempt(key, missed_delay)
-                if has_speeds:
+                if attempt_times.is_computing(key):
+                    self._missed_times.pop(key, None)
+                elif has_speeds:
                     self._missed_times.setdefault(key, self._attempt_time)
         self._needs_plan = True
         self.update_workers()
