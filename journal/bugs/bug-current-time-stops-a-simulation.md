@@ -10,7 +10,12 @@
 **Cause.** `_advance_future_interval` keeps `future_interval` after a gap has closed, because files with a wrong date keep it when live logs reach them.
 `_find_future_interval` lets any current file end a window in the future, which is how a dataset recovers from a wrong first import.
 
-**Open.** Each case is the same input as one that [the rule](../window-moves.md#the-current-time) is meant for, and no fix has been tried. The rule stays, because without it files with a future date delete the rows of live logs.
-Untried: requiring as many current rows as a gap needs before the window moves back, and dropping `future_interval` if files close the gap long before the clock does.
+**Fix of case 1.** Live logs close a gap with times up to 14 h ahead of the clock, and a simulation with later ones. An import that adds such later rows inside the gap now drops the stored `future_interval`,
+and the gaps that remain decide anew. A second wrong clock leaves a gap before its rows, so the window still waits.
 
-**Tests.** `test_simulation_continues_once_its_gap_is_closed` and `test_small_current_file_does_not_move_a_simulation_back` are expected to fail.
+**Cost.** If a second wrong clock fills the whole gap ahead of the live logs, the window moves as for a simulation.
+
+**Case 2 is open.** It is the same input as a wrong first import that correct files follow, for which [the rule](../window-moves.md#the-current-time) is meant. Requiring more current rows, or rows of today,
+would let the first correct files of a quiet night or of a backlog expire. The present rule keeps too many rows instead, which is the smaller harm.
+
+**Tests.** `test_simulation_continues_once_its_gap_is_closed` and `test_second_wrong_clock_inside_the_gap_moves_no_window`. `test_small_current_file_does_not_move_a_simulation_back` is expected to fail.

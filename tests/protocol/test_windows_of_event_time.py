@@ -114,13 +114,21 @@ def test_catch_up_after_a_long_outage_may_have_fewer_rows():
         raise KnownIssueError(f"the window has not moved: first_hour={hour}")
 
 
-@mark_known_issue("current-time-stops-a-simulation")
 def test_simulation_continues_once_its_gap_is_closed():
     result = None
     for day in 0, 2, 1, 3, 4:
         result = import_files(result, create_hours(range(24 * day, 24 * day + 24)), current_hour=20)
-    if get_first_hour(result) != 96:
-        raise KnownIssueError(f"the window has stopped: first_hour={get_first_hour(result)}")
+    assert get_first_hour(result) == 96 and result.window.future_interval is None
+
+
+@pytest.mark.parametrize("error_hours", [16, 48, 119])
+def test_second_wrong_clock_inside_the_gap_moves_no_window(error_hours):
+    result = import_files(None, create_hours(range(48)), 48, 48)
+    result = import_files(result, create_hours(range(168, 216)), 48, 48)
+    result = import_files(result, create_hours([48 + error_hours]), 48, 48)
+    for hour in range(48, 200):
+        result = import_files(result, create_hours([hour]), 48, hour + 1)
+        assert result.added and 0 <= get_first_hour(result) - (hour - 47) <= 1
 
 
 @mark_known_issue("current-time-stops-a-simulation")

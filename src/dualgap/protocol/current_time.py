@@ -59,13 +59,18 @@ def _advance_future_interval(
     stored_identities: Collection[str],
     current_time: int,
 ) -> int | None:
-    """Rows that were in the future keep their wrong times when the logs have closed the gap."""
+    """Rows that were in the future keep their wrong times when live logs have closed the gap.
+
+    Logs that fill it ahead of the clock are a simulation, so the remaining gaps decide anew.
+    """
     if window.future_interval is None:
         return None
     resolution, limit = window.resolution, current_time + MAX_ZONE_OFFSET_SECONDS
     added = (part for part in partitions if part.identity not in stored_identities)
-    starts = [start for start in count_regular_rows(added, None, resolution) if start <= limit]
-    last = max([current_time - current_time % resolution, *starts])
+    starts = count_regular_rows(added, None, resolution)
+    if any(limit < start < window.future_interval for start in starts):
+        return None
+    last = max([current_time - current_time % resolution, *(x for x in starts if x <= limit)])
     first = max(window.future_interval, last + resolution)
     counts = count_regular_rows(partitions, None, resolution)
     return first if counts and min(counts) < first <= max(counts) else None
