@@ -17,4 +17,9 @@ A stated hour with two possible dates needs the list of its parts.
 Epochs from 2012 to 2029 take the same path as before.
 
 **Correction.** A model tester found a daily file with the milliseconds of 2010-08-17 refused between accepted days. A dataset's first import shows the encoding, so only that import now checks these digits:
-`test_only_a_first_import_refuses_an_epoch_with_the_digits_of_a_date`. A later file that changes to `DDMMYYYYHHMMSS` on the first two days of a month is read as an epoch, as in 0.4.0.
+`test_only_a_first_import_refuses_an_epoch_with_the_digits_of_a_date`. A later file that changes to `DDMMYYYYHHMMSS` on the first two days of a month is read as an epoch, as in 0.4.0:
+`test_later_file_with_the_year_after_the_day_is_no_epoch` is expected to fail.
+
+**Short years.** `YYMMDDHHMM` from 2019 to March 2025 was read as an epoch of 2030 to 2049. A first import now counts such numbers as doubtful too: `test_digits_with_a_short_year_are_no_epoch`.
+It costs the refusal of a first file with a few minutes of real epochs from 2030 on. Earlier years stay **open**, because their digits are the epochs of today: on days such as 2027-01-26, 14% of all seconds are also a
+valid date. `test_short_year_before_2019_is_no_epoch` is expected to fail.

@@ -13,6 +13,9 @@ The error has both remedies: the full list, or `--string-columns`, which a datas
 That includes a column of rates with a word such as `unknown`, which no option reads as numbers either.
 It stays **open**, because those cells are also the versions `17.1`, `17.10` and `unknown`: `test_other_spelling_of_a_number_beside_a_word_is_not_omitted` is expected to fail.
 
+**Tried and undone.** Treating a word without digits as a missing number fixed that case, and kept `17.1.2` exact. But it refused `--where key=007` beside `7` and `other`, and `17` beside `17.0` and `x`, which are
+categorical features that the model itself tells apart, and which 0.4.0 selects correctly. Three tests of exact strings failed. Limiting it to fractions still refuses the versions above.
+
 **Tests.** `test_other_spelling_of_a_listed_number_is_refused`, which replaces the expected failure `test_ignored_number_of_text_files_has_any_digits`, and `test_long_identifiers_are_not_rounded_to_one_number`.
 
 **Cost.** A job on a column of only two-part versions is refused once `17.10` follows a selected `17.1`, until one import states `--string-columns`. The check runs on distinct values, and only if a number is listed.

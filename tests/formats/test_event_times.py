@@ -1,5 +1,6 @@
 """--time-column gives each row the start of its interval, however the time is written."""
 
+import contextlib
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from itertools import permutations
@@ -15,6 +16,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.formats.readers import open_source, read_rows
 from dualgap.rows.sparse_rows import concatenate_rows
 from dualgap.schema.durations import parse_duration
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 TIME = datetime(2024, 1, 31, 3, 59, 58, tzinfo=UTC)
 SECONDS = int(TIME.timestamp())
@@ -466,6 +468,26 @@ def test_digits_with_the_year_after_the_day_are_no_epoch(tmp_path, suffix, text)
     path = write_table(tmp_path / f"a.{suffix}", ts=[text if suffix == "csv" else int(text)] * 2)
     with pytest.raises(InvalidInputError, match="may be DDMMYYYYHHMMSS"):
         read_times(path)
+
+
+@pytest.mark.parametrize("text", ["2401310359", "2112312359", "2503010000"])
+def test_digits_with_a_short_year_are_no_epoch(tmp_path, text):
+    with pytest.raises(InvalidInputError, match="may be YYMMDDHHMM"):
+        read_times(write_table(tmp_path / "a.csv", ts=[text] * 2))
+
+
+def test_epochs_of_an_hour_that_start_like_a_short_year_are_read(tmp_path):
+    seconds = 1_912_310_000 + np.arange(3600)
+    expected = (seconds // 3600 * 3600).tolist()
+    assert read_times(write_table(tmp_path / "a.csv", ts=seconds)) == expected
+
+
+@mark_known_issue("ambiguous-times-are-guessed")
+def test_short_year_before_2019_is_no_epoch(tmp_path):
+    with contextlib.suppress(InvalidInputError):
+        times = read_times(write_table(tmp_path / "a.csv", ts=["1410210359"]))
+        if times != [1_413_860_400]:
+            raise KnownIssueError(f"times={times}, expected 2014-10-21T03:00 or a refusal")
 
 
 def test_epochs_of_an_hour_that_start_like_such_digits_are_read(tmp_path):

@@ -114,7 +114,7 @@ def convert_time_numbers(
         else:
             is_doubtful[is_selected] = is_date
     if is_first_import:
-        is_doubtful |= find_year_last_times(numbers)
+        is_doubtful |= find_year_last_times(numbers) | find_short_year_times(numbers)
     if 2 * (date_count + is_doubtful.sum()) > len(numbers):
         seconds[is_doubtful] = np.nan
     return seconds
@@ -134,6 +134,14 @@ def find_year_last_times(numbers: NDArray[Any]) -> NDArray[np.bool_]:
         is_date &= (year >= PLAUSIBLE_YEARS[0]) & (year < PLAUSIBLE_YEARS[1])
         is_clock = (digits // 10**4 % 100 < 24) & (digits // 100 % 100 < 60) & (digits % 100 < 60)
         flags[is_selected] = is_date & is_clock
+    return flags
+
+
+def find_short_year_times(numbers: NDArray[Any]) -> NDArray[np.bool_]:
+    """Tell which may be YYMMDDHHMM from 2019 on. Earlier ones are the epochs of 2008 to 2029."""
+    is_selected = (numbers >= MIN_AMBIGUOUS_SECONDS) & (numbers < PLAUSIBLE_SECONDS[1])
+    flags, digits = np.zeros(len(numbers), bool), numbers[is_selected].astype(np.int64)
+    flags[is_selected] = ~np.isnan(_parse_compact_dates(digits + 20 * 10**10, len("YYYYMMDDHHMM")))
     return flags
 
 

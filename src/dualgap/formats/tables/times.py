@@ -25,6 +25,7 @@ from dualgap.formats.tables.time_values import (
     TimeFields,
     convert_time_numbers,
     count_seconds,
+    find_short_year_times,
     find_year_last_times,
     parse_date,
 )
@@ -127,6 +128,8 @@ def _describe_invalid_row(parts: Sequence[Any], names: Sequence[str]) -> str:
         cause = "may start with YYYYMMDDHH or seconds since 1970"
     elif find_year_last_times(np.array([float(text)]))[0]:
         cause = "may be DDMMYYYYHHMMSS, MMDDYYYYHHMMSS or an epoch"
+    elif find_short_year_times(np.array([float(text)]))[0]:
+        cause = "may be YYMMDDHHMM or an epoch"
     return f"{quote_text(text)}, which {cause}; write it like 2024-01-31T23:59"
 
 
