@@ -8,5 +8,10 @@ nodes could not hold it".
 **Cause.** Only the job's runner enforces the limit, in `WorkerPool._check_errors`. `JobAdmission._resolve_shortage` stops that runner, and its
 deferral has no timer.
 
-**Open.** `test_job_fails_if_the_remaining_workers_lack_the_memory` in `tests/coordinator/jobs/test_known_issues.py` is expected to fail. It runs in
-the simulator, and passes without the small job.
+**Fix.** The job's slot keeps the time since which the nodes could not hold it alone, and the queue fails a deferred job after the runner's limit. Only a
+commit or enough memory resets that time. A timer in the deferral would not do, because the end of any other job ends a deferral.
+
+**Tests.** `test_job_fails_if_the_remaining_workers_lack_the_memory` and `test_short_jobs_do_not_restart_the_wait_for_memory` in
+`tests/coordinator/jobs/test_job_waits.py`.
+
+**Cost.** None.

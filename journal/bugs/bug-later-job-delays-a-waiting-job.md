@@ -7,5 +7,9 @@ it ends.
 
 **Cause.** `JobAdmission._admit_jobs` compares a job only with `waiting[:1]`.
 
-**Open.** `test_later_job_delays_no_waiting_job` in `tests/coordinator/jobs/test_known_issues.py` is expected to fail. It runs in the simulator, and
-passes with one waiting job, or if all waiting jobs are compared.
+**Fix.** A job is compared with every waiting one, and then placed beside all of them.
+
+**Test.** `test_later_job_delays_no_waiting_job` in `tests/coordinator/jobs/test_job_waits.py`.
+
+**Cost.** One placement for each waiting job that it passes, of at most 32. The job that last blocked another is tried first, so a queue behind one
+large job still costs one for each.

@@ -227,6 +227,7 @@ class Leader:
                     report is not None and not report.missing_count,
                     self._file_workers.has_imported_rows,
                 )
+                self._update_server_set()  # The commit must not list an expired server.
                 await self._file_workers.commit_workers()
                 if report is not None and report.missing_count:
                     await self._term.writer.replace_lost_root()

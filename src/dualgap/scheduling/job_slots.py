@@ -11,6 +11,8 @@ from dualgap.storage.digests import Digest
 
 # The neighbor of a worker that runs an import, an evaluation or an audit. No job has this id.
 OPERATION = ""
+# A job whose errors recur for this long without a commit is stalled, and suspends no other job.
+STALL_SECONDS = 60.0
 
 
 @dataclass(eq=False)
@@ -18,7 +20,8 @@ class JobSlot:
     """An active job. It has a reservation from its admission until it ends or is evicted.
 
     It is_starting until its demand is known, or an error delays that. Its runner keeps the fields
-    from plan on current. server_bytes has the size of its shards on each server.
+    from plan on current. server_bytes has the size of its shards on each server. Since
+    shortage_time, the nodes have lacked the memory for it even without other jobs.
     """
 
     job_id: str
@@ -33,6 +36,16 @@ class JobSlot:
     worker_ids: Collection[str] = ()
     server_bytes: dict[str, float] = field(default_factory=dict)
     absence_seconds: float = 0.0
+    shortage_time: float = math.inf
+    first_error_time: float = math.inf
+    is_stalled: bool = False
+
+    def record_error(self, time: float) -> None:
+        self.first_error_time = min(self.first_error_time, time)
+        self.is_stalled = time > self.first_error_time + STALL_SECONDS
+
+    def record_commit(self) -> None:
+        self.shortage_time, self.first_error_time, self.is_stalled = math.inf, math.inf, False
 
     @property
     def is_computing(self) -> bool:
@@ -59,7 +72,8 @@ class JobSlots:
 
     def find_preempting_job(self, priority: int) -> JobSlot | None:
         """Jobs on different workers still share the servers and the leader."""
-        others = (item for item in self.slots.values() if item.priority > priority)
+        active = (item for item in self.slots.values() if not item.is_stalled)
+        others = (item for item in active if item.priority > priority)
         return next((item for item in others if item.is_starting or item.reservation), None)
 
     def find_neighbors(self, slot: JobSlot) -> dict[str, set[str]]:

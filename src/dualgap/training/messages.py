@@ -150,7 +150,7 @@ class WorkerResult(msgspec.Struct, frozen=True, tag=True):
 
 
 class TransferFailure(msgspec.Struct, frozen=True, tag=True):
-    """A worker could not reach storage, or the shard on server_address.
+    """A worker could not reach storage or the shard on server_address, or hold its blocks.
 
     Without is_server_fault, that server has answered with an error that may be this job's alone.
     """
@@ -160,6 +160,7 @@ class TransferFailure(msgspec.Struct, frozen=True, tag=True):
     is_storage_full: bool = False
     is_internal_error: bool = False
     is_server_fault: bool = False
+    is_memory_full: bool = False
 
     def create_error(self) -> UnavailableError:
         if self.is_storage_full:

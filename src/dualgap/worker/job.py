@@ -11,7 +11,13 @@ from typing import TypeVar
 import xxhash
 
 from dualgap.checkpoints.duals import DualArray, DualParent, encode_duals
-from dualgap.errors import NODE_FAULT_TYPES, DiskFullError, InternalError, UnavailableError
+from dualgap.errors import (
+    NODE_FAULT_TYPES,
+    DiskFullError,
+    InternalError,
+    MemoryFullError,
+    UnavailableError,
+)
 from dualgap.node.context import NodeContext
 from dualgap.runtime.concurrency import gather_results, run_blocking_if
 from dualgap.runtime.phase_timer import PhaseTimer
@@ -77,8 +83,10 @@ class WorkerJob:
     async def load_blocks(self, request: LoadBlocks) -> int:
         """Return the stored size of the blocks that were not in memory."""
         self._blocks.update((block.block_id, block) for block in request.blocks)
-        owned = filter(None, map(self._blocks.get, request.owned_block_ids))
-        loads = self._store.load_rows(request.blocks, owned)
+        owned = list(filter(None, map(self._blocks.get, request.owned_block_ids)))
+        # A refused batch can have released owned blocks, beside which this one must fit.
+        released = (block for block in owned if block.key not in self._store.blocks)
+        loads = self._store.load_rows([*released, *request.blocks], owned)
         byte_count, _ = await gather_results(
             [loads, self._store.load_duals(request.groups, self._blocks)]
         )
@@ -152,6 +160,8 @@ class WorkerJob:
             self._store.open_blocks.close_blocks(self._store.blocks)
             await self._store.release_blocks(lambda _: True)
             return TransferFailure(str(error), None, is_internal_error=True)
+        except MemoryFullError as error:
+            return TransferFailure(str(error), None, is_memory_full=True)
         except UnavailableError as error:
             return TransferFailure(str(error), None, isinstance(error, DiskFullError))
 

@@ -7,12 +7,10 @@ from msgspec.structs import replace
 
 from dualgap.coordinator.state.reads import StateReader
 from dualgap.errors import UnavailableError
-from dualgap.protocol import api
 from dualgap.protocol.records import Dataset
 from dualgap.schema.specification import FeatureSpecification
-from tests.coordinator.state.absent_nodes import list_absent_nodes
 from tests.coordinator.state.absent_nodes import simulation as simulation
-from tests.coordinator.support import ENCODED, erase_server, run_steps
+from tests.coordinator.support import ENCODED
 from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.storage.fakes import MemoryCluster, use_virtual_time
 
@@ -44,26 +42,3 @@ async def test_dataset_record_is_read_while_its_bytes_arrive(bytes_per_second):
         assert "timeout" in str(error)
         raise KnownIssueError(str(error)) from error
     assert len(actual.partitions) == len(dataset.partitions)
-
-
-@pytest.mark.parametrize(
-    "node_id",
-    ["worker-2", pytest.param("server-3", marks=mark_known_issue("new-server-inherits-a-drain"))],
-)
-def test_drain_ends_when_its_node_expires(simulation, node_id):
-    machine = simulation.cluster.machines[node_id]
-
-    async def replace_node():
-        await simulation.client.send_change(api.DrainNode(node_id))
-        await asyncio.sleep(5)
-        erase_server(machine)
-        await asyncio.sleep(30)
-        assert not await list_absent_nodes(simulation)
-        machine.end_outage()
-        await asyncio.sleep(5)
-        status = await simulation.client.send_request(api.GetStatus())
-        (node,) = (node for node in status.nodes if node.node_id == node_id and node.is_live)
-        if node.is_draining:
-            raise KnownIssueError(f"the new node with {node_id=} is draining")
-
-    run_steps(simulation, replace_node)

@@ -3,10 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from dualgap.protocol import api
 from tests.coordinator.state.absent_nodes import list_absent_nodes, restart_leader
 from tests.coordinator.state.absent_nodes import simulation as simulation
+from tests.coordinator.support import erase_server, run_steps
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -67,3 +69,42 @@ def test_new_leader_lists_an_absent_worker_without_files():
         assert await list_absent_nodes(simulation) == ["worker-1"]
 
     simulation.run_scenario(stop_worker_and_leader)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("node_id", ["worker-2", "server-3", "coordinator-1"])
+def test_drain_ends_when_its_node_expires(simulation, node_id):
+    machine = simulation.cluster.machines[node_id]
+
+    async def replace_node():
+        await simulation.client.send_change(api.DrainNode(node_id))
+        await asyncio.sleep(5)
+        erase_server(machine)
+        await asyncio.sleep(30)
+        assert not await list_absent_nodes(simulation)
+        (leader,) = simulation.cluster.list_leaders()
+        assert node_id not in {item[0] for item in leader.node._leader._term.writer.root.servers}
+        machine.end_outage()
+        await asyncio.sleep(5)
+        status = await simulation.client.send_request(api.GetStatus())
+        (node,) = (node for node in status.nodes if node.node_id == node_id and node.is_live)
+        assert not node.is_draining
+
+    run_steps(simulation, replace_node)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_drain_of_a_node_that_an_earlier_leader_removed_expires(simulation):
+    async def inherit_drain():
+        (leader,) = simulation.cluster.list_leaders()
+        writer = leader.node._leader._term.writer
+        commit = writer.commit_change(lambda root: replace(root, drained_nodes=("server-9",)))
+        simulation.cluster.scheduler.schedule_event(
+            leader.loop, 0.0, lambda: leader.loop.create_task(commit)
+        )
+        await asyncio.sleep(2)
+        assert writer.root.drained_nodes == ("server-9",)
+        await asyncio.sleep(15)
+        assert not writer.root.drained_nodes
+
+    run_steps(simulation, inherit_drain)

@@ -186,3 +186,5 @@ class AttemptRunner:
         for worker_id, failure in attempt.failures.items():
             is_own_fault = has_substitute and not failure.is_storage_full
             pool.record_error(worker_id, failure.create_error(), is_own_fault)
+            if failure.is_memory_full:
+                pool.release_owner(worker_id)

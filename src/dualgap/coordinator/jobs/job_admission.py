@@ -100,6 +100,10 @@ class JobAdmission:
     def update_slots(self, full_ids: Collection[str] = ()) -> None:
         """full_ids are the running jobs for which the nodes lack the memory."""
         ranked = sorted(self._slots.slots.values(), key=lambda slot: -slot.priority)
+        for slot in ranked:
+            has_shortage = slot.shortage_time < math.inf
+            if has_shortage and slot.demand and self._get_capacity().can_hold(slot.demand):
+                slot.shortage_time = math.inf
         if len(ranked) > 1 and full_ids:
             self._resolve_shortage(ranked, self._slots.slots[min(full_ids)])
         if any(slot.demand and not slot.reservation for slot in ranked):
@@ -108,6 +112,17 @@ class JobAdmission:
             if slot.is_suspended or self._term.membership.time > time:
                 self._stop_runner(slot.job_id)
         self._changes.notify_waiters()
+
+    def find_lasting_shortage(self, slot: JobSlot) -> str | None:
+        """Return why a deferred job must fail. The runner of any other enforces that limit."""
+        if slot.shortage_time == math.inf or not self._is_deferred(slot):
+            return None
+        (workers, servers), get_timeout = self._list_nodes(), self._term.registry.get_memory_timeout
+        timeout = max(get_timeout("worker", len(workers)), get_timeout("server", len(servers)))
+        if self._term.membership.time <= slot.shortage_time + timeout:
+            return None
+        counts = f"{len(workers)} workers and {len(servers)} servers"
+        return f"the present nodes ({counts}) have lacked the memory for it for {timeout:g} s"
 
     async def _wait_in_queue(self, slot: JobSlot, must_wait: Callable[[], bool]) -> None:
         """Keep the job's committed wait_reason current."""
@@ -169,13 +184,15 @@ class JobAdmission:
             return
         if self._get_capacity().can_hold(slot.demand):
             others = [item for item in ranked if item.reservation]
-            deferred = others[-1]
+            deferred, reason = others[-1], "memory: the nodes could not hold it beside other jobs"
         else:
             others, deferred = [item for item in ranked if not self._is_deferred(item)], slot
+            reason = "memory: the present nodes could not hold it"
+            slot.shortage_time = min(slot.shortage_time, self._term.membership.time)
         if len(others) > 1:
             workers, servers = self._list_nodes()
             self._deferrals[deferred] = {*workers, *servers}, set(self._slots.slots)
-            deferred.wait_reason = "memory: the present nodes could not hold it"
+            deferred.wait_reason = reason
             # A new runner asks the workers again that have refused blocks.
             self._eviction_times = dict.fromkeys((slot, deferred), -math.inf)
 
@@ -190,7 +207,7 @@ class JobAdmission:
                 continue
             if len(waiting) >= MAX_EXAMINED_COUNT:
                 slot.wait_reason = f"earlier job: over {MAX_EXAMINED_COUNT} others wait"
-            elif reason := self._admit_job(capacity, ranked, slot, waiting[:1]):
+            elif reason := self._admit_job(capacity, ranked, slot, waiting):
                 slot.wait_reason = reason
                 waiting.append(slot)
 
@@ -221,7 +238,10 @@ class JobAdmission:
             assert other.demand is not None
             later = [item for item in ranked[ranked.index(other) :] if item.reservation]
             lists.append([Reservation(other.demand), *(item.get_reservation() for item in later)])
-            if isinstance(result := capacity.place_job(demand, count, *lists), str):
+            # One placement beside all of them suffices, and each costs a step per list and worker.
+            checked = lists if other is passed[-1] else [*lists[:2], lists[-1]]
+            if isinstance(result := capacity.place_job(demand, count, *checked), str):
+                passed.sort(key=lambda item: item is not other)  # It probably blocks the next too.
                 return f"earlier job: job {other.job_id} waits for the same nodes"
         lower = [item for item in ranked if item.priority < slot.priority and item.reservation]
         for kept_count in reversed(range(1, len(lower) + 1)):

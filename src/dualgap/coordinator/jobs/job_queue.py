@@ -64,7 +64,8 @@ class JobQueue:
         try:
             while True:
                 self._update_jobs()
-                if self._list_expired_jobs() and (timeouts is None or timeouts.done()):
+                has_expired_job = any(map(self._find_expiry_reason, self.list_active_jobs()))
+                if has_expired_job and (timeouts is None or timeouts.done()):
                     timeouts = self._tasks.start_task(self._enforce_timeouts())
                 if self._list_started_ids() and (starts is None or starts.done()):
                     starts = self._tasks.start_task(self._commit_starts())
@@ -120,6 +121,8 @@ class JobQueue:
                 self._start_stage(active, current)
             elif current is None or _get_stage(current) != _get_stage(active.job):
                 self._cancel_stage(active)
+            if current and current.head != active.head:
+                active.slot.record_commit()
             if current and (current.wait_reason or current.head != active.head):
                 active.head, active.progress_time = current.head, get_loop_time()
         runners = ((key, item.runner) for key, item in self._jobs.items())
@@ -162,6 +165,7 @@ class JobQueue:
         except DualgapError as error:
             if self._term.is_error_transient(error):
                 active.slot.is_starting = False
+                active.slot.record_error(self._term.membership.time)
                 active.stage_error = job, str(error), get_loop_time()
                 logger.warning("job_start_delayed job=%s error=%r", job.options.job_id, str(error))
                 await asyncio.sleep(POLL_SECONDS)
@@ -212,13 +216,16 @@ class JobQueue:
             logger.warning("job_state_delayed job=%s error=%r", ",".join(job_ids), str(error))
             await asyncio.sleep(POLL_SECONDS)
 
-    def _list_expired_jobs(self) -> list[Job]:
-        jobs, get_seconds = self.list_active_jobs(), self._term.get_elapsed_seconds
-        return [job for job in jobs if get_seconds(job) > (job.options.timeout or math.inf)]
+    def _find_expiry_reason(self, job: Job) -> str | None:
+        if self._term.get_elapsed_seconds(job) > (job.options.timeout or math.inf):
+            return f"reached timeout={job.options.timeout:g} s"
+        active = self._jobs.get(job.options.job_id)
+        return self._admission.find_lasting_shortage(active.slot) if active else None
 
     async def _enforce_timeouts(self) -> None:
-        for job in self._list_expired_jobs():
-            await self._fail_job(job, f"reached timeout={job.options.timeout:g} s")
+        for job in self.list_active_jobs():
+            if reason := self._find_expiry_reason(job):
+                await self._fail_job(job, reason)
 
     async def _fail_job(self, job: Job, reason: str) -> None:
         try:

@@ -181,6 +181,7 @@ class WorkerPool:
     def record_error(self, node_id: str, error: DualgapError, is_own_fault: bool = True) -> None:
         """Note a failed call. update_workers evicts the worker, or fails the job."""
         self.last_error = f"{node_id}: {error}"
+        self.slot.record_error(self._term.membership.time)
         self._consecutive_errors[node_id] += is_own_fault
         self._last_errors[node_id] = str(error)
         self.has_refused_write |= isinstance(error, DiskFullError)
@@ -194,6 +195,11 @@ class WorkerPool:
         self._worker_errors[node_id] += 1
         if self._worker_errors[node_id] >= MAX_PERMANENT_ERRORS and node_id in self.workers:
             self._failed_workers[self.workers[node_id]] = self.last_error
+
+    def release_owner(self, worker_id: str) -> None:
+        """Its blocks no longer fit its memory. New loads find out how many do."""
+        if worker_id in self.workers:
+            self._evict_worker(worker_id, "its blocks exceed its memory")
 
     async def wait_for_owners(self, needs_all_blocks: bool) -> None:
         """Precedes each attempt. Rows that two passes in a row omit cost more than their load."""

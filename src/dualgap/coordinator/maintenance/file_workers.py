@@ -18,21 +18,15 @@ class FileWorkers:
         term.registry.add_absent_nodes("coordinator", root.coordinators)
 
     async def commit_workers(self) -> None:
-        """Update root.file_workers, root.workers and root.coordinators from the known nodes.
-
-        An expired worker's drain ends, because a later worker at its address has its default id.
-        """
-        expired_workers = set(self._term.registry.expired_workers)
+        """Update the root's lists of workers, coordinators and drains from the known nodes."""
 
         def set_workers(root: Root) -> Root:
             members = self._term.registry.list_known_nodes()
             node_ids = sorted(key for key in members if members[key].identity.has_import_directory)
-            expired = expired_workers.union(root.file_workers) - members.keys()
-            drained_nodes = tuple(key for key in root.drained_nodes if key not in expired)
             updated = replace(
                 root,
                 file_workers=tuple(node_ids),
-                drained_nodes=drained_nodes,
+                drained_nodes=self._term.registry.select_unexpired_drains(root.drained_nodes),
                 coordinators=self._term.registry.list_persistent_ids("coordinator"),
                 workers=self._term.registry.list_persistent_ids("worker"),
             )
@@ -41,7 +35,6 @@ class FileWorkers:
         writer = self._term.writer
         if set_workers(writer.root) is not writer.root:
             await writer.commit_change(set_workers)
-        self._term.registry.expired_workers -= expired_workers
 
     async def has_imported_rows(self, node_id: str) -> bool:
         """Whether a dataset has rows from the worker. One that cannot be read may have some."""

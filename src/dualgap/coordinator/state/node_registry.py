@@ -29,7 +29,6 @@ class NodeRegistry:
     def __init__(
         self, metadata: MetadataStore, membership: Membership, registered_nodes: list[NodeIdentity]
     ) -> None:
-        self.expired_workers: set[str] = set()  # Until a commit has ended their drains.
         self.removed_server_count = 0
         self._metadata = metadata
         self._membership = membership
@@ -69,6 +68,15 @@ class NodeRegistry:
         members, min_time = self.list_known_nodes(), self._membership.time - RETURN_SECONDS
         nodes = self.list_undrained_nodes(role)
         return [node for node in nodes if members[node.node_id].last_heartbeat_time >= min_time]
+
+    def select_unexpired_drains(self, drained_ids: Iterable[str]) -> tuple[str, ...]:
+        """A drain expires with its node, because a later node at that address has its default id.
+
+        An unknown node counts as absent since the start of the term.
+        """
+        is_new_term = self._membership.time <= DRAINED_EXPIRY_SECONDS
+        known_ids = self.list_known_nodes()
+        return tuple(key for key in drained_ids if is_new_term or key in known_ids)
 
     def get_memory_timeout(self, role: Role, present_count: int) -> float:
         """Return how long a job waits while present_count nodes lack the memory for it."""
@@ -116,8 +124,6 @@ class NodeRegistry:
         self._registered[node_id] = member  # Remains until the deletion has succeeded.
         await self._metadata.delete_value(get_registration_key(role, node_id))
         del self._registered[node_id]
-        if role == "worker":
-            self.expired_workers.add(node_id)
         logger.info("node_expired node=%s", node_id)
 
     def _is_expired(self, node_id: str) -> bool:

@@ -1,15 +1,16 @@
-"""Jobs that wait longer than promised. Each simulation also runs without its trigger."""
+"""A job that waits starts or fails within its limit, and delays no other job. In the simulator."""
 
 import asyncio
 import contextlib
 
 import pytest
 
+from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
+from dualgap.worker.job import WorkerJob
 from tests.coordinator.jobs.support import ENDLESS, SmallCluster, count_row_bytes
 from tests.coordinator.support import run_steps
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.datasets import encode_partition
 from tests.simulation.history import History
 from tests.simulation.runner import wait_until
@@ -46,13 +47,13 @@ class JobCluster(SmallCluster):
         await wait_until(lambda: self.find_job(job_id).round_count >= round_count)
 
     async def require_progress(self, job_id, predicate, timeout):
-        """Raise KnownIssueError unless predicate holds for the job within timeout seconds."""
+        """Fail unless predicate holds for the job within timeout seconds."""
         with contextlib.suppress(TimeoutError):
             return await asyncio.wait_for(
                 wait_until(lambda: predicate(self.find_job(job_id))), timeout
             )
         job = self.find_job(job_id)
-        raise KnownIssueError(f"after {timeout=} s: {job.round_count=}, {job.wait_reason=}")
+        raise AssertionError(f"after {timeout=} s: {job.round_count=}, {job.wait_reason=}")
 
 
 @pytest.mark.parametrize("has_large_job", [False, True])
@@ -89,9 +90,7 @@ def test_small_job_leaves_cut_off_workers_within_two_deadlines(monkeypatch, has_
     cluster.run_steps(cut_off_workers)
 
 
-@pytest.mark.parametrize(
-    "waiting_count", [1, pytest.param(2, marks=mark_known_issue("later-job-delays-a-waiting-job"))]
-)
+@pytest.mark.parametrize("waiting_count", [1, 2, 3])
 def test_later_job_delays_no_waiting_job(monkeypatch, waiting_count):
     """A job on "small" fits beside one on "window", but not beside one on "largest"."""
     cluster = JobCluster(monkeypatch, {"worker": 1.5 * count_row_bytes("large")}, 1)
@@ -111,10 +110,7 @@ def test_later_job_delays_no_waiting_job(monkeypatch, waiting_count):
     cluster.run_steps(submit_jobs)
 
 
-@pytest.mark.parametrize(
-    "has_small_job",
-    [False, pytest.param(True, marks=mark_known_issue("deferred-job-never-fails"))],
-)
+@pytest.mark.parametrize("has_small_job", [False, True])
 def test_job_fails_if_the_remaining_workers_lack_the_memory(monkeypatch, has_small_job):
     cluster = JobCluster(monkeypatch, {"worker": 0.8 * count_row_bytes("large")}, 2)
 
@@ -133,10 +129,7 @@ def test_job_fails_if_the_remaining_workers_lack_the_memory(monkeypatch, has_sma
     cluster.run_steps(drain_worker)
 
 
-@pytest.mark.parametrize(
-    "has_full_disk",
-    [False, pytest.param(True, marks=mark_known_issue("job-beyond-memory-and-disk-never-fails"))],
-)
+@pytest.mark.parametrize("has_full_disk", [False, True])
 def test_job_ends_if_its_rows_exceed_the_memory(monkeypatch, has_full_disk):
     """The memory holds the duals and half of the rows. The disk fills after the worker's start."""
     byte_count = count_row_bytes("large") + len(encode_partition("large").segment) // 2
@@ -151,3 +144,69 @@ def test_job_ends_if_its_rows_exceed_the_memory(monkeypatch, has_full_disk):
         assert cluster.find_job("job").state == ("failed" if has_full_disk else "certified")
 
     cluster.run_steps(run_job)
+
+
+def test_short_jobs_do_not_restart_the_wait_for_memory(monkeypatch):
+    cluster = JobCluster(monkeypatch, {"worker": 0.8 * count_row_bytes("large")}, 2)
+
+    async def drain_worker():
+        await cluster.start_job("large", "window", **ENDLESS)
+        await cluster.wait_for_round("large", 2)
+        cluster.simulation.cluster.bus.rules.append(lambda *call: call[2] == "RunAttemptReply")
+        await cluster.send_change(api.DrainNode("worker-1"))
+        for index in range(6):
+            await cluster.start_job(f"small-{index}", "small", **ENDLESS)
+            await asyncio.sleep(10)
+            await cluster.send_change(api.CancelJob(f"small-{index}"))
+        assert "memory" in cluster.find_job("large").reason
+
+    cluster.run_steps(drain_worker)
+
+
+def test_job_fails_if_its_loaded_rows_no_longer_fit(monkeypatch):
+    """The worker discards its rows, as after a damaged cache file, and its disk has filled."""
+    cluster = JobCluster(monkeypatch, {}, 1)
+
+    async def run_job():
+        await cluster.start_job("job", "window", **ENDLESS)
+        await cluster.wait_for_round("job", 2)
+
+        async def discard_and_run(job, control):
+            job._store._shared.memory_byte_count = 1
+            await job._store.release_blocks(lambda _: True)
+            return await run_attempt(job, control)
+
+        monkeypatch.setattr(WorkerJob, "run_attempt", discard_and_run)
+        await cluster.require_progress("job", lambda job: job.state == "failed", 60)
+        assert "all workers lack memory" in cluster.find_job("job").reason
+
+    run_attempt = WorkerJob.run_attempt
+    cluster.run_steps(run_job)
+
+
+def test_stalled_job_suspends_lower_priorities_only_for_a_limited_time(monkeypatch):
+    cluster, failing_plans = JobCluster(monkeypatch, {}, 2), set()
+
+    async def run_or_fail(job, control, timer):
+        if job.plan in failing_plans:
+            raise UnavailableError("cannot read blob: check the disk of server-0 for read errors")
+        return await run_attempt(job, control, timer)
+
+    async def run_jobs():
+        cluster.simulation.cluster.bus.rules.append(lambda *call: call[2] == "RunAttemptReply")
+        await cluster.start_job("urgent", "window", priority=1, **ENDLESS)
+        await cluster.wait_for_round("urgent", 2)
+        leader = cluster.simulation.cluster.list_leaders()[0].node._leader
+        failing_plans.add(leader._term.job_slots.slots["urgent"].plan)
+        await cluster.start_job("other", "small", **ENDLESS)
+        await asyncio.sleep(30)
+        assert cluster.find_job("other").wait_reason.startswith("higher priority")
+        await cluster.require_progress("other", lambda job: job.round_count > 1, 60)
+        status = await cluster.simulation.client.send_request(api.GetJob("urgent"))
+        assert status.job.is_active and "check the disk of server-0" in status.last_error
+        failing_plans.clear()
+        await cluster.require_progress("other", lambda job: job.wait_reason, 60)
+
+    run_attempt = WorkerJob._run_attempt
+    monkeypatch.setattr(WorkerJob, "_run_attempt", run_or_fail)
+    cluster.run_steps(run_jobs)
