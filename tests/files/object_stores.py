@@ -3,14 +3,12 @@
 import contextlib
 import gzip
 import json
-import multiprocessing
 import os
 import re
 import subprocess
 import threading
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from multiprocessing.managers import BaseManager
 
 import boto3
 import pandas as pd
@@ -176,16 +174,6 @@ def run_endpoint(directory, status, tls=None):
             yield bucket, server.access_keys
         finally:
             server.shutdown()
-
-
-class ServerManager(BaseManager):
-    """Runs the endpoints in another process, because pyarrow holds the GIL in a GCS request."""
-
-
-@pytest.fixture(scope="module")
-def server_manager():
-    with ServerManager(ctx=multiprocessing.get_context("spawn")) as manager:
-        yield manager
 
 
 def count_rows(uri):

@@ -20,8 +20,8 @@ from dualgap.formats import parquet
 from dualgap.ingest.source_files import describe_file
 from dualgap.schema.specification import ReadOptions
 from dualgap.worker.file_listing import create_listing
+from tests.files.object_server import server_manager as server_manager
 from tests.files.object_stores import CONTENT, FILES, Bucket, count_rows
-from tests.files.object_stores import server_manager as server_manager
 from tests.formats.comparison import assert_rows_equal, read_file
 
 URIS = {
