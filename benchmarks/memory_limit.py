@@ -33,6 +33,10 @@ PARTITION_ROW_COUNT, IMPORT_PARTITION_COUNT = 1_000_000, 20
 ROLES = "coordinator", "server", "worker"
 
 
+def wrap_in_cgroup(command: list[str], group: Path) -> list[str]:
+    return ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', str(group), *command]
+
+
 @contextlib.contextmanager
 def run_node(
     arguments: argparse.Namespace, role: str, group: Path | None = None
@@ -44,7 +48,7 @@ def run_node(
         f"--metadata-endpoints={endpoint}",
     ]
     if group:  # The worker's default --memory-limit is that of its cgroup.
-        command = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', str(group), *command]
+        command = wrap_in_cgroup(command, group)
     with (arguments.directory / f"{role}.log").open("a") as log:
         process = psutil.Popen(command, stderr=log)
         try:
@@ -55,8 +59,8 @@ def run_node(
 
 
 @contextlib.contextmanager
-def create_cgroup(parent: Path, byte_count: int) -> Iterator[Path]:
-    group = parent / f"dualgap-{os.getpid()}"
+def create_cgroup(parent: Path, byte_count: int, node_id: str = "worker") -> Iterator[Path]:
+    group = parent / f"dualgap-{os.getpid()}-{node_id}"
     group.mkdir()
     try:
         name = "memory.max" if (group / "memory.max").exists() else "memory.limit_in_bytes"
