@@ -4,6 +4,7 @@ import asyncio
 import weakref
 
 import pytest
+from msgspec.structs import replace
 
 from dualgap.errors import InvalidInputError
 from dualgap.node.context import NodeContext
@@ -102,6 +103,22 @@ def test_deleted_partition_is_unmapped_and_loses_its_spare_copies_while_others_s
         await run_job(simulation, "new")
 
     simulation.run_scenario(delete_partition)
+
+
+def test_spare_copy_of_a_selection_is_reported_as_the_stored_block():
+    simulation = create_simulation()
+    worker, stored = simulation.cluster.list_machines("worker")[0], list_blocks("p0")
+    selected = tuple(
+        replace(block, key=block.key ^ 1, reference=replace(block.reference, source_key=block.key))
+        for block in stored
+    )
+
+    async def cache_blocks():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        await simulation.client.network.call(worker.address, CacheBlocks(selected), 5.0)
+        assert set(worker.node._block_cache.list_keys()) >= {block.key for block in stored}
+
+    simulation.run_scenario(cache_blocks)
 
 
 def test_workers_erase_deleted_rows_after_the_removal_of_a_drained_server():

@@ -186,7 +186,7 @@ class Worker:
 
     async def _cache_blocks(self, request: CacheBlocks) -> None:
         await self._link.received_servers.wait()
-        ranges = {block.key: block.reference.location for block in request.blocks}
+        ranges = {block.cache_key: block.reference.location for block in request.blocks}
         store_ranges = partial(self._block_cache.store_ranges, ranges, READ_TIMEOUT)
         await self._link.run_with_current_servers(store_ranges)
 

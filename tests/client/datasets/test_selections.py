@@ -81,6 +81,18 @@ def test_warm_start_may_change_its_conditions(scenario):
         scenario.train_model(label_column="view", warm_start=True)
 
 
+def test_inherited_selection_has_the_feature_count_of_the_current_import(scenario):
+    logs = create_logs(0, row_count=300)
+    table = pd.DataFrame({"label": logs.click, "market": logs.market})
+    table["indices"] = [[slot] for slot in logs.slot]
+    for feature_count in 20, 50, 10:
+        options = ReadOptions(feature_count=feature_count, attribute_columns=("market",))
+        scenario.import_tables([table], options)
+        scenario.train_model(where="market=us")
+        assert len(scenario.client.download_model(scenario.name).weights) == feature_count
+        scenario.client.delete_dataset(scenario.name)
+
+
 def test_partition_without_a_selected_row_adds_no_age(scenario):
     tables = [create_logs(seed, (seed,)) for seed in range(4)]
     tables[1]["market"] = tables[3]["market"] = "us"

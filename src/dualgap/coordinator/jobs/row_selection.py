@@ -58,16 +58,16 @@ class SelectedDatasets(NamedTuple):
 
 @dataclass
 class _PendingRows:
-    """The partitions for a model's next job, by selection key.
+    """The selected rows for a model's next job, by selection key.
 
     written are protected by write_sequence, and inherited by the version with manifest.
     partitions is the result for inputs, and error has ended the scan for failed_inputs.
     """
 
     write_sequence: int | None = None
-    written: dict[Digest, Partition] = field(default_factory=dict)
+    written: dict[Digest, SelectedRows] = field(default_factory=dict)
     manifest: Digest = ""
-    inherited: dict[object, Partition] = field(default_factory=dict)
+    inherited: dict[object, SelectedRows] = field(default_factory=dict)
     inputs: object = None
     partitions: _Partitions = field(default_factory=dict)
     failed_inputs: object = None
@@ -195,7 +195,7 @@ class RowSelector:
             }
             intact = (part for part in inherited if part.block_list not in damaged)
             pending.manifest = manifest
-            pending.inherited = {part.selection_key: part for part in intact}
+            pending.inherited = {part.selection_key: _get_rows(part) for part in intact}
 
     async def _select_partitions(
         self,
@@ -231,12 +231,13 @@ class RowSelector:
             except UnavailableError:  # The client may repeat its request for an unlimited time.
                 pending.write_sequence, pending.written, pending.inputs = None, {}, None
                 raise
-            for key, source in missing.items():
-                known[key] = pending.written[key] = _replace_rows(*source, key, results[key])
+            pending.written |= results
+            known.update(results.items())
 
         def get_partition(key: Digest) -> Partition:
-            source = sources[key][0]
-            return replace(known.get(key, source), name=source.name, paths=source.paths)
+            """The key covers only the rows, so all other fields are those of the current import."""
+            source, row_filter = sources[key]
+            return _replace_rows(source, row_filter, key, known[key]) if key in known else source
 
         # As in an import, a partition leaves the dataset with its last row.
         return {
@@ -266,6 +267,11 @@ class RowSelector:
 
 def _create_pending_error(options: JobOptions) -> RequestPendingError:
     return RequestPendingError(f"the rows of model {options.model!r} are still being selected")
+
+
+def _get_rows(partition: Partition) -> SelectedRows:
+    counts, matches = partition.interval_row_counts, partition.value_matches or ()
+    return SelectedRows(partition.block_list, partition.summary, counts, matches)
 
 
 def _replace_rows(
