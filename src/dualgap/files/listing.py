@@ -89,7 +89,7 @@ def list_files(
 
     A walk can miss a file that moves meanwhile, so the result must have all files of the previous
     walk. It is the first such walk during which no local directory has changed, or else the last.
-    With allow_missing, a path that is absent or has no data files is no error.
+    With allow_missing, a path may be absent, and all may lack data files.
     """
     check_directory = functools.cache(_require_plain_directory)
     change_times: dict[Path, int] = {}
@@ -127,9 +127,8 @@ def list_files(
         previous = states
     if accepted is None:
         raise failure
-    for path, found in zip(paths, accepted, strict=True):
-        if not (found or allow_missing):
-            raise InvalidInputError(f"{path}: the directory contains no data files")
+    if paths and not (any(accepted) or allow_missing):
+        raise InvalidInputError(f"{paths[0]}: the directory contains no data files")
     return accepted
 
 

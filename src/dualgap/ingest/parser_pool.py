@@ -32,7 +32,9 @@ from dualgap.transport.messages import decode_response
 HEADER = struct.Struct("<BQ")
 
 
-class ListFiles(Request[dict[bytes, FileState]], frozen=True, tag=True):
+class ListFiles(Request[tuple[dict[bytes, FileState], list[int]]], frozen=True, tag=True):
+    """Return the distinct files, and the indices of the paths that have none."""
+
     paths: list[bytes]
     allow_missing: bool = False
 

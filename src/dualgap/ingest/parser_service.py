@@ -97,7 +97,8 @@ def _compute_replies(request: ParserRequest) -> Iterator[object]:
             listing = list_files(locations, allow_missing)
             states = {file: state for found in listing for file, state in found.items()}
             files = select_distinct_files(resolve_files(states))
-            yield {os.fsencode(format_location(file)): states[file] for file in files}
+            empty_indices = [index for index, found in enumerate(listing) if not found]
+            yield {os.fsencode(format_location(x)): states[x] for x in files}, empty_indices
         case ListTable(paths, snapshot_id, root):
             directory = parse_location(os.fsdecode(root)) if root else None
             yield list_table(parse_location(os.fsdecode(paths[0])), snapshot_id, directory)

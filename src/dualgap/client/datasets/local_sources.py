@@ -66,6 +66,7 @@ class LocalFiles:
     ) -> None:
         self.descriptions: list[SourceDescription] = []
         self._locations: list[Location] = []
+        self._empty_indices: list[int] = []
         self._expired: dict[bytes, int] = {}
         self._snapshot_id, self._allow_missing = snapshot_id, allow_missing
         self._snapshot: Snapshot | None = None
@@ -143,7 +144,8 @@ class LocalFiles:
         self._snapshot = get_snapshot(table, self._snapshot_id)
         if table:
             return {}, {os.fsencode(file.name): file for file in identify_data_files(table)}
-        (states,) = await self._pool.collect_replies(ListFiles(locations, self._allow_missing))
+        request = ListFiles(locations, self._allow_missing)
+        ((states, self._empty_indices),) = await self._pool.collect_replies(request)
         return states, {
             name: identify_object(
                 path, os.fsdecode(name), state.byte_count, state.modification_time
@@ -204,6 +206,7 @@ class LocalFiles:
         return Listing(
             sources,
             {name: frozenset(list_names(_create_path(name))) for name in map(str, self._locations)},
+            empty_directories=[str(self._locations[index]) for index in self._empty_indices],
             expired_keys=list(self._expired.values()),
             snapshot=self._snapshot,
             expired_paths=[
