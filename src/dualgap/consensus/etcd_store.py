@@ -137,16 +137,21 @@ class EtcdStore:
         await self._call_cluster("kv/deleterange", {"key": _encode_key(key)})
 
     async def probe_members(self) -> dict[str, bool]:
-        body = {"key": _encode_key("")}
+        """A member is live if it reaches a quorum. While none does, it only has to answer."""
 
-        async def probe_member(endpoint: str) -> tuple[str, bool]:
+        async def probe_member(endpoint: str, is_serializable: bool) -> tuple[str, bool]:
+            body = {"key": _encode_key(""), "serializable": is_serializable}
             try:
                 await self._call_member(endpoint, "kv/range", body, OPERATION_TIMEOUT)
             except UnavailableError:
                 return endpoint, False
             return endpoint, True
 
-        return dict(await gather_results(map(probe_member, self._endpoints)))
+        for is_serializable in False, True:
+            probes = (probe_member(endpoint, is_serializable) for endpoint in self._endpoints)
+            if any((members := dict(await gather_results(probes))).values()):
+                break
+        return members
 
     async def close(self) -> None:
         await self._gateway.close()

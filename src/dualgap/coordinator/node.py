@@ -98,7 +98,7 @@ class Coordinator:
         self.reader = reader = StateReader(self._register, self.blobs, context.metadata)
         self._block_tables = BlockTableCache(self.blobs)
         self._leader: Leader | None = None
-        self._metadata_monitor = MetadataMonitor(context.metadata)
+        self.metadata_monitor = MetadataMonitor(context.metadata)
         self._step_down = StepDownMonitor(context)
         self._term_start_error = ""
         self._leader_router = Router()
@@ -141,7 +141,7 @@ class Coordinator:
                 self._run_elections(),
                 self._prefetch_tables(),
                 self._refresh_known_record(),
-                self._metadata_monitor.run(),
+                self.metadata_monitor.run(),
             ]
         )
 
@@ -269,7 +269,7 @@ class Coordinator:
                     raise
                 await asyncio.sleep(TICK_SECONDS)
         logger.info("term_started epoch=%d", term.writer.root.epoch)
-        self._leader, self._term_start_error = Leader(term, self._metadata_monitor), ""
+        self._leader, self._term_start_error = Leader(term, self.metadata_monitor), ""
         self._lease.owner_changes.notify_waiters()
         try:
             await gather_results(

@@ -278,12 +278,16 @@ class SubmitJob(Change[Job], frozen=True):
 
 
 class JobStatus(msgspec.Struct, frozen=True):
-    """unloaded_block_count and last_error describe a running job that is not committing rounds."""
+    """unloaded_block_count and last_error describe a running job that is not committing rounds.
+
+    current_wait_seconds is the wait for other jobs that job.queued_seconds does not include yet.
+    """
 
     job: Job
     rounds: tuple[RoundRecord, ...]
     unloaded_block_count: int = 0
     last_error: str | None = None
+    current_wait_seconds: float = 0.0
 
 
 class GetJob(Request[JobStatus], frozen=True):

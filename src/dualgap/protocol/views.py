@@ -116,6 +116,7 @@ def estimate_job_seconds_left(
 
 def describe_job_status(status: JobStatus) -> dict[str, Any]:
     return describe_job(status.job) | {
+        "queued_seconds": status.job.queued_seconds + status.current_wait_seconds,
         "gap_history": list_gap_history(status.rounds),
         "round_history": msgspec.to_builtins(status.rounds),
         "unloaded_blocks": status.unloaded_block_count,

@@ -222,6 +222,39 @@ def test_a_phone_shows_the_served_version_beside_a_long_model_name(page, url, se
     assert link["x"] + link["width"] <= visible["x"] + visible["width"]
 
 
+def test_a_wait_reason_stays_visible_beside_long_names(page, url, served_state):
+    name = "click_through_rate_" * 6
+    fields = {"id": name, "model": name, "state": "queued", "wait_reason": f"memory: job {name}"}
+    set_section(served_state, "active_jobs", [served_state["job"] | fields])
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.goto(url)
+    cell = page.locator("#jobs").get_by_role("cell", name="memory: job").bounding_box()
+    visible = page.locator(".scrollable:has(#jobs)").bounding_box()
+    assert cell["x"] + cell["width"] <= visible["x"] + visible["width"] + 1
+
+
+def test_a_deleted_model_is_not_called_uncertified(page, url, served_state):
+    set_section(served_state, "models", [])
+    page.goto(url)
+    expect(page.locator("#job-options")).to_contain_text("Served version")
+    assert get_figure(page, "Served version").inner_text() == "the model was deleted"
+
+
+def test_a_proxy_error_shows_its_status_and_hides_the_former_selection(page, url):
+    page.goto(f"{url}/#{urlencode({'job': CERTIFIED_JOB})}")
+    expect(page.locator("#job-title")).to_have_text(f"Job {CERTIFIED_JOB}")
+    page.route("**/dashboard/state*", lambda route: route.fulfill(status=502, body="<html>"))
+    expect(page.locator("#health")).to_contain_text("Outage")
+    assert page.locator("#error-list").text_content() == "HTTP status 502"
+    assert page.locator("#job-title").inner_text() == f"Job {CERTIFIED_JOB}"
+    page.evaluate("location.hash = 'job=other'")
+    message = "Job other cannot be read until the cluster answers"
+    expect(page.locator("#job-message")).to_have_text(message)
+    assert page.locator("#job-title").inner_text() == "Job"
+    page.unroute("**/dashboard/state*")
+    expect(page.locator("#job-message")).to_have_text("Job other does not exist")
+
+
 def test_the_list_shows_every_running_job_and_why_others_wait(page, url, client, running_job):
     def submit_job(suffix, priority):
         name = f"{running_job}-{suffix}"

@@ -53,6 +53,14 @@ def test_a_dead_metadata_node_is_absent(page):
         expect(health).to_have_text("Healthy")
 
 
+@pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not installed")
+def test_only_the_dead_metadata_nodes_are_named_without_a_quorum(page):
+    with LocalCluster.start(None, 1, coordinator_count=1, metadata="etcd") as cluster:
+        health = open_healthy_page(page, cluster)
+        cluster.kill_nodes([node.node_id for node in cluster.nodes if node.role == "metadata"][:2])
+        expect(health).to_have_text(re.compile(r"No leader.* 2 of 3 metadata nodes absent: http"))
+
+
 def test_an_idle_server_that_cannot_write_is_an_outage(page, small_cluster):
     health, pid = open_healthy_page(page, small_cluster), find_node(small_cluster, "server").pid
     limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)

@@ -87,8 +87,11 @@ class JobQueue:
         rounds = await reader.read_rounds(job, request.after_round)
         if not job.is_active:
             return JobStatus(job, rounds)
+        seconds = (
+            self._term.get_elapsed_seconds(job) - job.elapsed_seconds if job.wait_reason else 0
+        )
         progress = self.get_progress(job)
-        return JobStatus(job, rounds, progress.unloaded_block_count, progress.last_error)
+        return JobStatus(job, rounds, progress.unloaded_block_count, progress.last_error, seconds)
 
     def get_progress(self, job: Job) -> JobProgress:
         """job is active."""
@@ -103,7 +106,7 @@ class JobQueue:
         return JobProgress(
             len(pool.workers),
             idle_seconds,
-            runner.job.round_count > active.job.round_count,
+            runner.job.round_count > active.job.round_count and not pool.is_reloading,
             pool.scheduler.count_unowned_blocks(),
             pool.last_error if pool.workers else "no worker is available",
         )

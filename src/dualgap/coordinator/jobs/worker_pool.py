@@ -76,6 +76,7 @@ class WorkerPool:
         self.shares: dict[str, float] = {}
         self.changes = Notifier()
         self.last_error: str | None = None
+        self.is_reloading = False  # Blocks have lacked an owner since the last commit.
         self.slot, self._preferred_ids = slot, slot.get_reservation().worker_ids
         slot.worker_ids = self.workers.keys()
         self._recorded_blocks = term.worker_history.find_blocks(table, self._preferred_ids)
@@ -147,7 +148,7 @@ class WorkerPool:
         )
 
     def record_commit(self, manifest: Manifest) -> None:
-        self.manifest, self.last_error = manifest, None
+        self.manifest, self.last_error, self.is_reloading = manifest, None, False
         self.group_index = GroupIndex(manifest.groups)
         self._job_errors.clear()
         self._worker_errors.clear()
@@ -525,6 +526,7 @@ class WorkerPool:
         excluded_ids = self._silence_end_times.keys() | loader.full_workers
         shares = {key: share for key, share in self.shares.items() if key not in excluded_ids}
         self._has_unowned_blocks = self.scheduler.count_unowned_blocks() > 0
+        self.is_reloading |= self._has_unowned_blocks
         if self._has_unowned_blocks:
             delayed_ids = loader.late_ids | self._joining_ids
             shares = _prefer_workers(shares, lambda key: key not in delayed_ids)

@@ -75,13 +75,17 @@ class CommittedState:
 
 @dataclass(frozen=True)
 class Snapshot:
-    """status is None without a leader, and state is None without a quorum. The errors say why."""
+    """status is None without a leader, and state is None without a quorum. The errors say why.
+
+    metadata_nodes are this coordinator's own probes, which need neither.
+    """
 
     status: api.ClusterStatus | None
     state: CommittedState | None
     wall_time: float
     status_error: str = ""
     state_error: str = ""
+    metadata_nodes: tuple[api.MetadataNodeStatus, ...] = ()
 
     def get_age_seconds(self, job: Job) -> float:
         """Return the time since submission, if possible by the clock that times the rounds."""
@@ -104,7 +108,8 @@ async def read_snapshot(coordinator: Coordinator) -> Snapshot:
         read_if_available(coordinator.call_leader(api.GetStatus())),
         read_if_available(_read_committed_state(coordinator.reader)),
     )
-    return Snapshot(status, state, coordinator.context.get_wall_time(), status_error, state_error)
+    wall_time, nodes = coordinator.context.get_wall_time(), coordinator.metadata_monitor.nodes
+    return Snapshot(status, state, wall_time, status_error, state_error, nodes)
 
 
 async def read_if_available(read: Awaitable[Result]) -> tuple[Result | None, str]:
@@ -119,14 +124,15 @@ async def read_if_available(read: Awaitable[Result]) -> tuple[Result | None, str
 
 async def _read_committed_state(reader: StateReader) -> CommittedState:
     root = await reader.read_root()
-    jobs = [*await reader.read_archived_jobs(root), *root.jobs]
-    started_jobs = (job for job in reversed(jobs) if job.round_count)
-    job = max(started_jobs, key=lambda job: job.round_sequence, default=None)
+    archived_jobs = await reader.read_archived_jobs(root)
+    # The archive is in the order of the jobs' ends. Its round_sequence may precede a restore.
+    ordered = [*archived_jobs, *sorted(root.jobs, key=lambda job: job.round_sequence)]
+    job = next((job for job in reversed(ordered) if job.round_count), None)
     rounds = await reader.read_rounds(job, job.round_count - 2) if job else ()
     # The duration of a commit is stored by the next commit, so one that ends a job has none.
     is_certified = job is not None and job.state == "certified"
     measured = [record for record in rounds if "commit" in record.phase_seconds or is_certified]
-    return CommittedState(root, jobs, measured[-1] if measured else None)
+    return CommittedState(root, [*archived_jobs, *root.jobs], measured[-1] if measured else None)
 
 
 class Metrics:

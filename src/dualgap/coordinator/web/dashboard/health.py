@@ -40,6 +40,7 @@ def assess_health(snapshot: Snapshot) -> Health:
     if snapshot.status is None:
         outages.append("No leader")
         errors.append(snapshot.status_error)
+        faults += _list_metadata_faults(snapshot.metadata_nodes)
     else:
         outages += _list_outages(snapshot.status)
         faults += _list_faults(snapshot.status)
@@ -103,6 +104,11 @@ def _list_outages(status: api.ClusterStatus) -> Iterator[str]:
         yield f"Blobs without a reachable replica: {status.missing_blob_count}"
 
 
+def _list_metadata_faults(nodes: Sequence[api.MetadataNodeStatus]) -> Iterator[str]:
+    if addresses := [node.address for node in nodes if not node.is_live]:
+        yield f"{len(addresses)} of {len(nodes)} metadata nodes absent: {', '.join(addresses)}"
+
+
 def _list_faults(status: api.ClusterStatus) -> Iterator[str]:
     for role in get_args(api.Role):
         nodes = [node for node in status.nodes if node.role == role]
@@ -110,9 +116,7 @@ def _list_faults(status: api.ClusterStatus) -> Iterator[str]:
             if ids := [node.node_id for node in nodes if get_node_state(node) == state]:
                 names = f": {', '.join(ids)}" if len(ids) <= MAX_NAMED_COUNT else ""
                 yield f"{len(ids)} of {len(nodes)} {role}s {state}{names}"
-    if addresses := [node.address for node in status.metadata_nodes if not node.is_live]:
-        node_count = len(status.metadata_nodes)
-        yield f"{len(addresses)} of {node_count} metadata nodes absent: {', '.join(addresses)}"
+    yield from _list_metadata_faults(status.metadata_nodes)
     for server in status.server_set.servers:
         if server.is_live and not server.is_writable:
             yield f"{server.node_id} refuses new blobs"

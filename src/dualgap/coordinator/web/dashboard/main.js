@@ -13,7 +13,8 @@ const STALE_TIMEOUT_MS = 1500;
 const digests = {};
 const sections = { phases: [], active_jobs: [], finished_jobs: [], models: [] };
 // The last results of reads that need a quorum. time is the coordinator's, in Unix seconds.
-let committed = { time: null, job: null, rounds: [], stalledJobIds: [], jobProgress: new Map() };
+// pinnedId is the selection that job answers, or null if that has changed since.
+let committed = { time: null, pinnedId: "", job: null, rounds: [], stalledJobIds: [], jobProgress: new Map() };
 let leaderTime = null;
 let isOutage = false;
 // The coordinator's clock minus the browser's, which dates the page while no response arrives.
@@ -41,8 +42,12 @@ async function fetchState(pinnedId) {
   try {
     const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
     const response = await fetch(`dashboard/state?${query}`, { signal });
+    if (!response.ok) {
+      // A proxy's error page is no JSON.
+      const { error } = await response.json().catch(() => ({}));
+      throw new Error(error ?? `HTTP status ${response.status}`);
+    }
     const body = await response.json();
-    if (!response.ok) throw new Error(body.error);
     clockOffset = body.time - Date.now() / 1000;
     return body;
   } catch (error) {
@@ -50,19 +55,22 @@ async function fetchState(pinnedId) {
   }
 }
 
-function storeState({ time, job, health, ...state }) {
+function storeState({ time, job, health, ...state }, pinnedId) {
   for (const [name, { digest, content }] of Object.entries(state.sections)) {
     digests[name] = digest;
     sections[name] = content;
   }
   if (state.has_leader) leaderTime = time;
-  if (!state.has_quorum) return;
+  if (!state.has_quorum) {
+    if (pinnedId !== committed.pinnedId) committed = { ...committed, pinnedId: null, job: null, rounds: [] };
+    return;
+  }
   const newRounds = job?.round_history ?? [];
   const knownRounds = job?.id === committed.job?.id ? committed.rounds : [];
   const firstNewRound = newRounds[0]?.round ?? Infinity;
   const rounds = knownRounds.filter(({ round }) => round < firstNewRound).concat(newRounds);
   const jobProgress = new Map(Object.entries(state.job_progress));
-  committed = { time, job, rounds, stalledJobIds: health.stalled_jobs, jobProgress };
+  committed = { time, pinnedId, job, rounds, stalledJobIds: health.stalled_jobs, jobProgress };
 }
 
 function renderCharts() {
@@ -85,7 +93,7 @@ async function refreshPage() {
   const state = await fetchState(pinnedId);
   clearTimeout(staleTimer);
   isOutage = state.health.level === "outage";
-  storeState(state);
+  storeState(state, pinnedId);
   renderAvailability(state);
   if (state.sections.cluster) renderCluster(sections.cluster);
   if (state.sections.workers) renderWorkers(sections.workers);

@@ -87,11 +87,15 @@ export function renderJob(committed, pinnedId, models) {
   if (!job) {
     updateChildren("job-figures", []);
     updateChildren("job-options", []);
-    updateChildren("job-message", [pinnedId ? `Job ${pinnedId} does not exist` : "No job has been submitted"]);
+    const absence = pinnedId ? `Job ${pinnedId} does not exist` : "No job has been submitted";
+    const failure = `${pinnedId ? `Job ${pinnedId}` : "The current job"} cannot be read until the cluster answers`;
+    updateChildren("job-message", [pinnedId === committed.pinnedId ? absence : failure]);
     return;
   }
   const state = getJobState(job, committed);
-  const served = models.find(({ name }) => name === job.model)?.certified;
+  const model = models.find(({ name }) => name === job.model);
+  const served = model?.certified;
+  const absence = !model && job.state === "certified" ? "the model was deleted" : "none is certified";
   const createFigures = (figures) => Object.entries(figures).map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value ?? MISSING_VALUE)));
   updateChildren("job-figures", createFigures({
@@ -108,7 +112,7 @@ export function renderJob(committed, pinnedId, models) {
   }));
   updateChildren("job-options", createFigures({
     Model: job.model,
-    "Served version": served ? `${served.version}, from job ${served.job}` : "none is certified",
+    "Served version": served ? `${served.version}, from job ${served.job}` : absence,
     Datasets: job.options.datasets.join(", "),
     Loss: job.options.loss,
     Penalties: formatPenalties(job.options),

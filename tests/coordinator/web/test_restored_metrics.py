@@ -13,7 +13,6 @@ from dualgap.storage.records import decode_record
 from tests.client.problems import create_problem
 from tests.coordinator.web.helpers import scrape_metrics
 from tests.helpers import wait_until
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 pytestmark = pytest.mark.slow
 
@@ -35,10 +34,7 @@ def list_round_seconds(client, job_id):
     return [sum(seconds.get(phase, 0.0) for phase in LEADER_PHASES) for seconds in rounds]
 
 
-@pytest.mark.parametrize(
-    "is_restored",
-    [False, pytest.param(True, marks=mark_known_issue("round-metrics-after-a-restore"))],
-)
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_round_metrics_describe_the_latest_job(tmp_path, is_restored):
     def is_job_archived():
         manifest = BackupStore(tmp_path).read_manifest(client.create_backup(tmp_path).backup_id)
@@ -56,6 +52,6 @@ def test_round_metrics_describe_the_latest_job(tmp_path, is_restored):
         run_job(client, "current", 3)
         key = ("dualgap_round_seconds",)
         actual = wait_until(lambda: scrape_metrics(url).get(key), "the metrics of a round")
-        if actual not in list_round_seconds(client, "current"):
-            assert actual in list_round_seconds(client, "former")
-            raise KnownIssueError(f"dualgap_round_seconds={actual} is that of the former cluster")
+        assert actual in list_round_seconds(client, "current")
+        assert {job.options.job_id for job in client.list_jobs()} == {"former", "current"}
+        assert len(list_round_seconds(client, "former")) == 60
