@@ -188,6 +188,10 @@ def test_same_features_need_other_target_columns_to_be_refused(store):
     clicks = write_labels("click", 0)
     assert find_overlap([clicks], [write_labels("click", 1)]) is None
     assert "--label-column" in find_overlap([clicks], [write_labels("sale", 1)]).format_message()
+    earlier = replace(clicks, interval_row_counts=((0, 1), (3600, 1)))
+    for start, is_found in (3600, True), (7200, False):
+        later = replace(write_labels("sale", 1), interval_row_counts=((start, 2),))
+        assert bool(find_overlap([earlier], [later])) == is_found
 
 
 @pytest.mark.parametrize(

@@ -65,10 +65,16 @@ def get_rows_key(partition: Partition) -> Hashable:
     return partition.summary.row_count, partition.row_identity.digest, "".join(occurrence) or "0"
 
 
+def _have_disjoint_intervals(*partitions: Partition) -> bool:
+    """The partitions of one dataset have the same time column and resolution."""
+    first, second = sorted(part.interval_row_counts for part in partitions)
+    return bool(first) and first[-1][0] < second[0][0]
+
+
 def find_overlap(
     stored: Sequence[Partition],
     new: Sequence[Partition],
-    have_other_times: Callable[[Partition, Partition], bool] = lambda *_: False,
+    have_other_times: Callable[[Partition, Partition], bool] = _have_disjoint_intervals,
 ) -> Overlap | None:
     """Compare each of new that is not appended with stored, and with the others. Reads nothing."""
     new = [part for part in new if not part.is_appended]
