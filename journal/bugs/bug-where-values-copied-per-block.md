@@ -13,4 +13,4 @@ backed up with the block list. Such a list has record version 4. References of r
 
 **Cost.** One more read per worker and selection. The scan that selects the rows still sends the values with each call, once per partition and holder.
 
-**Test.** `test_block_list_has_the_values_of_a_condition_at_most_once` in `tests/coordinator/jobs/test_known_selection_issues.py`.
+**Test.** `test_block_list_has_the_values_of_a_condition_at_most_once` in `tests/coordinator/jobs/test_selection_submissions.py`.

@@ -7,7 +7,7 @@ import pytest
 
 from dualgap import Client, LocalCluster, create_job_options
 from dualgap.coordinator.submission_queue import PENDING_SECONDS, SubmissionQueue
-from dualgap.errors import RequestPendingError
+from dualgap.errors import RequestPendingError, UnavailableError
 from tests.client.datasets.selections import Scenario, create_logs
 
 RETRY_TIMEOUT = 8.0
@@ -41,6 +41,25 @@ def test_suspended_selections_delay_neither_imports_nor_incremental_selections(t
             assert client.wait_for_job(job_id).state == "certified"
             expected_count = sum((table.market == market).sum() for table in tables)
             assert client.download_model(market).metadata.row_count == expected_count
+
+
+def test_suspended_selection_names_the_job_that_it_waits_for_and_ends_at_its_timeout(
+    tmp_path, monkeypatch, caplog
+):
+    monkeypatch.setattr("dualgap.protocol.changes.FIRST_REPORT_SECONDS", 0.0, raising=False)
+    with (
+        ThreadPoolExecutor(1) as executor,
+        LocalCluster.start(tmp_path / "cluster", 1, 1, 1, thread_count=1) as cluster,
+        Client(cluster.urls, retry_timeout=120) as client,
+    ):
+        Scenario(client, tmp_path, "logs").import_tables([create_logs(0, row_count=500)])
+        urgent = create_job_options("urgent", "logs", job_id="urgent", priority=1, **ENDLESS)
+        client.submit_job(urgent)
+        options = create_job_options("de", "logs", where={"market": "de"}, timeout=2.0)
+        with pytest.raises(UnavailableError, match=r"not queued within timeout=2 s.*job urgent"):
+            executor.submit(client.submit_job, options).result(60)
+        assert "job urgent has a higher priority" in caplog.text
+        assert len(client.list_jobs()) == 1
 
 
 def test_only_other_submissions_of_the_same_priority_are_pending():

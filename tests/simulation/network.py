@@ -91,7 +91,7 @@ class MemoryNetwork:
         self.loop = loop
         self.address = address
         self.cluster_tag = ""
-        self.sent_byte_count = 0
+        self.sent_byte_count = self.slow_byte_count = 0
         self.received_byte_count = 0
         self.open_calls = {}
         self._bus = bus

@@ -136,7 +136,7 @@ class MemoryCluster:
         self.reply_sizes = []
         self.servers, self.routers, self.disks, self.tasks = {}, {}, {}, {}
         self.clients = []
-        self.deliveries = TaskSet()
+        self.deliveries, self.slow_byte_count = TaskSet(), 0
         for index in range(server_count):
             self.start_server(f"s{index}", MemoryDisk())
 

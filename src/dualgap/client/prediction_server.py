@@ -97,7 +97,7 @@ class PredictionServer:
     async def _start_serving(self, tls: TlsContext | None, credential: list[bytes]) -> None:
         await self._open_listener(tls)
         if tls and tls.directory:
-            self._tasks.start_task(self._follow_credential(tls.directory, credential))
+            self._tasks.start_background_task(self._follow_credential(tls.directory, credential))
 
     async def _stop_serving(self) -> None:
         self._tasks.cancel_tasks()

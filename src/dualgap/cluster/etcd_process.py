@@ -233,7 +233,7 @@ def run_etcd(
         TaskSet() as tasks,
     ):
         if socket_directory is not None:
-            tasks.start_task(_monitor_sockets(socket_directory, process))
+            tasks.start_background_task(_monitor_sockets(socket_directory, process))
         try:
             yield process
         finally:

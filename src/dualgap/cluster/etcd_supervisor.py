@@ -170,7 +170,7 @@ class _Supervisor:
         """Return when etcd exits, or when it cannot become part of a quorum."""
         with run_etcd(self._settings, existing_peer_urls) as process, TaskSet() as tasks:
             logger.info("etcd_started pid=%d is_learner=%s", process.pid, bool(existing_peer_urls))
-            tasks.start_task(
+            tasks.start_background_task(
                 monitor_leadership(self._gateway, self._settings.endpoint, process.send_signal)
             )
             discard_reason = await self._monitor_member(process.poll)

@@ -444,7 +444,7 @@ class Operations:
         if name not in datasets:
             self._job_datasets.pop(name, None)
         elif names := self._job_datasets.get(name):
-            self._preparations.start_task(self._describe_overlap(root, names))
+            self._preparations.start_background_task(self._describe_overlap(root, names))
 
     async def _commit_version(
         self,

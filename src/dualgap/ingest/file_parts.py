@@ -77,7 +77,7 @@ async def write_file(
 
     with TaskSet() as tasks:
         if part_count > 1:
-            tasks.start_task(_preload_kernels())
+            tasks.start_background_task(_preload_kernels())
         results = await gather_results(map(add_part, range(part_count)))
     presence = await run_blocking(merge_presence, [result.presence for result in results])
     return replace(

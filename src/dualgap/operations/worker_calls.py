@@ -21,6 +21,7 @@ POLL_SECONDS = 2.0
 CALL_TIMEOUT = POLL_SECONDS + 3.0
 MIN_HEDGE_DELAY = 1.0
 HEDGE_CHECK_INTERVAL = 0.1
+AVOIDANCE_SECONDS = 60.0
 
 
 def create_operation_id() -> str:
@@ -63,6 +64,7 @@ async def run_hedged_operations(
     retry_timeout: float,
     first_workers: Sequence[Worker] = (),
     is_suspended: Callable[[], bool] = lambda: False,
+    failure_times: dict[str, float] | None = None,
 ) -> list[Reply]:
     """Run each of requests on any worker, with one at a time on each.
 
@@ -71,6 +73,9 @@ async def run_hedged_operations(
 
     A worker may be paused, or wait for servers that only it cannot reach. So idle workers triple
     the copies of a request after each hedge_delay, or twice the longest time of a finished one.
+
+    failure_times, which it updates, has the time at which each worker last failed or lost a race.
+    For AVOIDANCE_SECONDS, such a worker gets a request's first copy only if no other could.
     """
     # Neighbours in the list, such as the workers of one rack, often fail together.
     first_ids = {worker.node_id for worker in first_workers}
@@ -85,11 +90,21 @@ async def run_hedged_operations(
     indices: dict[asyncio.Task[Reply], int] = {}
     replies: dict[int, Reply] = {}
 
+    times = {} if failure_times is None else failure_times
+    for node_id in [key for key in times if times[key] < get_loop_time() - AVOIDANCE_SECONDS]:
+        del times[node_id]
+    avoided_ids = times.keys() & {worker.node_id for worker in workers}
+    failed_ids: set[str] = set()
+
     def start_copies(index: int) -> None:
         now, running = get_loop_time(), copies[index]
         if all(now - start_time > hedge_delay for _, start_time in running.values()):
             for _ in range(min(len(idle), max(1, 2 * len(running)))):
-                worker = idle.popleft()
+                worker = next((item for item in idle if item.node_id not in avoided_ids), idle[0])
+                has_other_worker = len(avoided_ids | failed_ids) < len(workers)
+                if worker.node_id in avoided_ids and has_other_worker and not running:
+                    return
+                idle.remove(worker)
                 operation = run_operation(network, [worker], requests[index], retry_timeout)
                 task = calls.start_task(operation)
                 running[task], indices[task] = (worker, now), index
@@ -104,12 +119,20 @@ async def run_hedged_operations(
             if task is None or (index := indices.pop(task)) in replies:
                 continue
             worker, start_time = copies[index].pop(task)
-            if is_retryable(task.exception()) and (idle or any(copies.values())):
-                continue
+            if is_retryable(task.exception()):
+                failed_ids.add(worker.node_id)
+                times[worker.node_id] = get_loop_time()
+                if idle or any(copies.values()):
+                    continue
             replies[index] = task.result()
+            avoided_ids.discard(worker.node_id)
+            times.pop(worker.node_id, None)
             hedge_delay = max(hedge_delay, 2 * (get_loop_time() - start_time))
             idle.appendleft(worker)
-            for other_task, (other_worker, _) in copies.pop(index).items():
+            for other_task, (other_worker, other_time) in copies.pop(index).items():
                 other_task.cancel()
+                if other_time < start_time:
+                    avoided_ids.add(other_worker.node_id)
+                    times[other_worker.node_id] = get_loop_time()
                 idle.append(other_worker)
     return [replies[index] for index in range(len(requests))]

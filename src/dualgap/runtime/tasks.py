@@ -1,17 +1,30 @@
 """Tasks that outlive their caller, and calls that concurrent callers share."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Generic, TypeVar
 
+from dualgap.errors import DualgapError
 from dualgap.runtime.concurrency import get_loop_time, has_task_failed, start_shared_task
 
+logger = logging.getLogger(__name__)
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
+def _log_failure(task: asyncio.Task[Any]) -> None:
+    if not task.cancelled() and (error := task.exception()):
+        is_expected, name = (
+            isinstance(error, DualgapError),
+            getattr(task.get_coro(), "__qualname__", ""),
+        )
+        level, trace = (logging.DEBUG, None) if is_expected else (logging.ERROR, error)
+        logger.log(level, "background_task_failed task=%s error=%r", name, error, exc_info=trace)
+
+
 class TaskSet:
-    """Keeps tasks alive until they end. The exception of a task that nobody awaits is dropped.
+    """Keeps tasks alive until they end. Nobody awaits a background task.
 
     Used as a context manager, it cancels the remaining tasks on exit.
     """
@@ -30,6 +43,12 @@ class TaskSet:
         task = asyncio.create_task(coroutine)
         self._tasks[task] = None
         task.add_done_callback(self._finish_task)
+        return task
+
+    def start_background_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+        """Its exception is logged. A DualgapError, as from a failed call, has the level debug."""
+        task = self.start_task(coroutine)
+        task.add_done_callback(_log_failure)
         return task
 
     def cancel_tasks(self) -> None:

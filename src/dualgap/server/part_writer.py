@@ -25,7 +25,9 @@ class PartWriter:
 
         async def encode_part() -> None:
             content = await run_blocking(lambda: transition.columns_part)
-            self._tasks.start_task(self.write_part(compute_digest(content), content, request))
+            self._tasks.start_background_task(
+                self.write_part(compute_digest(content), content, request)
+            )
 
         self._encoding = self._encoding or self._tasks.start_task(encode_part())
 

@@ -27,6 +27,8 @@ MIN_BYTES_PER_SECOND = 16 << 20
 LOCATE_TIMEOUT = 5.0
 TIMER_RESOLUTION = 0.001
 SLOW_READ_SECONDS = 1.0
+# Extends a read's timeout while replies arrive. On a slow link, it waits behind the other reads.
+SLOW_READ_TIMEOUT_FACTOR = 60
 # Querying every server is expensive, so a read that is only slow waits this many hedge delays.
 LOCATE_DELAY_FACTOR = 20
 
@@ -55,6 +57,9 @@ class HedgedRead:
     The ranges that a server fails to deliver, or on which it makes no progress for a hedge delay,
     are read recursively with that server's address added to `excluded`.
 
+    It times out after an interval of timeout seconds in which it gets no reply, and no slow
+    transfer progresses.
+
     With read_counts, which it updates, it prefers the replica whose address has the lowest count.
     """
 
@@ -70,7 +75,8 @@ class HedgedRead:
         self._health = health
         self._timer = timer
         self._server_set = server_set
-        self._timeout = timeout
+        self._timeout, self._max_seconds = timeout, SLOW_READ_TIMEOUT_FACTOR * timeout
+        self._reply_count = 0
         self._start_time = get_loop_time()
         self._contents: dict[Digest, Buffer] = {}
         self._candidates: dict[Digest, list[ServerInfo]] = {}
@@ -83,12 +89,31 @@ class HedgedRead:
 
     async def _read_until_timeout(self, ranges: Sequence[BlobRange]) -> str:
         """Return the cause for the ranges that remain unread."""
+        check: asyncio.TimerHandle
+
+        def check_progress(previous: tuple[int, ...]) -> None:
+            nonlocal check
+            progress, now = self._get_progress(), loop.time()
+            if progress == previous or now >= self._start_time + self._max_seconds:
+                deadline.reschedule(now)
+            else:
+                check = loop.call_later(self._timeout, check_progress, progress)
+
+        loop = asyncio.get_running_loop()
         try:
-            async with asyncio.timeout(self._timeout):
-                await self._read_from_replicas(ranges, excluded=(), is_hedge=False)
+            async with asyncio.timeout(None) as deadline:
+                check = loop.call_later(self._timeout, check_progress, self._get_progress())
+                try:
+                    await self._read_from_replicas(ranges, excluded=(), is_hedge=False)
+                finally:
+                    check.cancel()
         except TimeoutError:
             return f"timeout={self._timeout:g} s expired"
         return "no reachable server has an intact copy"
+
+    def _get_progress(self) -> tuple[int, ...]:
+        """The replies to other fast reads do not count: this read cannot be queued behind them."""
+        return self._reply_count, *self._health.get_slow_transfer_progress()
 
     async def read_ranges(self, ranges: Sequence[BlobRange]) -> list[Buffer]:
         cause = await self._read_until_timeout(ranges)
@@ -162,8 +187,9 @@ class HedgedRead:
 
         async def send_request(request: ReadExtents) -> list[memoryview | None]:
             nonlocal progress_time
-            reply = await self._health.call_server(address, request, self._timeout)
+            reply = await self._health.call_server(address, request, self._max_seconds)
             if any(reply):
+                self._reply_count += 1
                 self._timer.record_latency(get_loop_time() - progress_time)
                 if get_loop_time() - self._start_time >= SLOW_READ_SECONDS:
                     self._health.slow_reply_count += 1

@@ -53,6 +53,9 @@ class ServerHealth:
         self._next_probe_times.pop(address, None)
         return reply
 
+    def get_slow_transfer_progress(self) -> tuple[int, int]:
+        return self.slow_reply_count, self._network.slow_byte_count
+
     def suspect_server(self, address: str) -> None:
         now = get_loop_time()
         self._next_probe_times.setdefault(address, now + PROBE_INTERVAL)
@@ -72,4 +75,6 @@ class ServerHealth:
 
     def notify_server(self, address: str, request: Request[Reply]) -> None:
         """Send request in the background, and ignore its outcome."""
-        self.background_tasks.start_task(self.call_server(address, request, PROBE_TIMEOUT))
+        self.background_tasks.start_background_task(
+            self.call_server(address, request, PROBE_TIMEOUT)
+        )

@@ -40,7 +40,7 @@ class SourceLinks:
 
     def _start_probe(self, address: str) -> None:
         if address not in self._probes or self._probes[address].done():
-            self._probes[address] = self._tasks.start_task(self._probe_server(address))
+            self._probes[address] = self._tasks.start_background_task(self._probe_server(address))
 
     async def _probe_server(self, address: str) -> None:
         with contextlib.suppress(UnavailableError):

@@ -55,6 +55,7 @@ class Network(Protocol):
     cluster_tag: str
     sent_byte_count: int
     received_byte_count: int
+    slow_byte_count: int  # Those that have arrived long after the start of their reply.
 
     async def call(self, address: str, request: Request[Reply], timeout: float) -> Reply:
         """Send request to address (HOST:PORT) once, and return the reply.

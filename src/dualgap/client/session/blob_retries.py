@@ -19,8 +19,6 @@ from dualgap.transport.tcp import TcpNetwork
 
 Result = TypeVar("Result")
 MAX_PROBE_INTERVAL_SECONDS = 2.0
-# Extends a read's timeout while replies arrive. On a slow link, it waits behind the other reads.
-SLOW_READ_TIMEOUT_FACTOR = 60
 
 
 class _ProbeResult(NamedTuple):
@@ -39,7 +37,6 @@ class RetryingBlobClient(BlobClient):
     ) -> None:
         super().__init__(network)
         self._tls = network.tls
-        self._tcp_network = network
         self._retry_timeout = retry_timeout
         self._read_server_set = read_server_set
         self._last_transfer_time = 0.0
@@ -52,26 +49,8 @@ class RetryingBlobClient(BlobClient):
     async def get_ranges(
         self, ranges: Sequence[BlobRange], timeout: float, read_counts: Counter[str] | None = None
     ) -> list[Buffer]:
-        """Times out after an interval of timeout seconds in which no slow transfer progresses.
-
-        The replies to fast reads do not count, because this read cannot be queued behind them.
-        """
-        read_ranges = partial(
-            super().get_ranges, ranges, SLOW_READ_TIMEOUT_FACTOR * timeout, read_counts
-        )
-
-        async def read_until_stalled() -> list[Buffer]:
-            with TaskSet() as tasks:
-                read, progress = tasks.start_task(read_ranges()), None
-                while progress != (progress := self._get_slow_transfer_progress()):
-                    if (await asyncio.wait([read], timeout=timeout))[0]:
-                        return read.result()
-            raise UnavailableError(
-                f"cannot read blob {ranges[0].blob}: timeout={timeout:g} s expired"
-            )
-
-        blobs = frozenset(item.blob for item in ranges)
-        return await self._retry_transfer(read_until_stalled, timeout, blobs)
+        read = partial(super().get_ranges, ranges, timeout, read_counts)
+        return await self._retry_transfer(read, timeout, frozenset(item.blob for item in ranges))
 
     async def await_with_servers(
         self,
@@ -110,9 +89,6 @@ class RetryingBlobClient(BlobClient):
                         f"start the servers that do not answer ({', '.join(silent_ids)})"
                     )
             return work.result()
-
-    def _get_slow_transfer_progress(self) -> tuple[int, int]:
-        return self._health.slow_reply_count, self._tcp_network.slow_byte_count
 
     async def _retry_transfer(
         self,

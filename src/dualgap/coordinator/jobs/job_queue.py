@@ -66,9 +66,9 @@ class JobQueue:
                 self._update_jobs()
                 has_expired_job = any(map(self._find_expiry_reason, self.list_active_jobs()))
                 if has_expired_job and (timeouts is None or timeouts.done()):
-                    timeouts = self._tasks.start_task(self._enforce_timeouts())
+                    timeouts = self._tasks.start_background_task(self._enforce_timeouts())
                 if self._list_started_ids() and (starts is None or starts.done()):
-                    starts = self._tasks.start_task(self._commit_starts())
+                    starts = self._tasks.start_background_task(self._commit_starts())
                 seconds = POLL_SECONDS if self._jobs else MAX_WAIT_SECONDS
                 await writer.commits.wait_for_notification(seconds)
         finally:
@@ -142,7 +142,7 @@ class JobQueue:
                 )
             return
         active.job, active.is_evicted = job, False
-        active.task = self._tasks.start_task(self._run_stage(active, job))
+        active.task = self._tasks.start_background_task(self._run_stage(active, job))
         active.task.add_done_callback(lambda _: self._term.writer.commits.notify_waiters())
 
     def _cancel_stage(self, active: _ActiveJob) -> None:

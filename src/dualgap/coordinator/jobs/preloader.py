@@ -63,7 +63,7 @@ class Preloader:
             )
             self._queues.setdefault(owners[stripe], []).append(block)
         if self._sender is None or self._sender.done():
-            self._sender = self._tasks.start_task(self._send_queues())
+            self._sender = self._tasks.start_background_task(self._send_queues())
 
     def _get_stripe_offset(self, identity: str) -> float:
         if identity not in self._stripe_offsets:
@@ -78,7 +78,9 @@ class Preloader:
             self._calls = {worker: call for worker, call in self._calls.items() if not call.done()}
             for worker in [worker for worker in self._queues if worker not in self._calls]:
                 request = PreloadBlocks(tuple(self._queues.pop(worker)))
-                self._calls[worker] = self._tasks.start_task(self._send_blocks(worker, request))
+                self._calls[worker] = self._tasks.start_background_task(
+                    self._send_blocks(worker, request)
+                )
                 await yield_to_requests()
             # This limits the leader's calls per second like its heartbeats.
             await asyncio.sleep(self._term.membership.get_heartbeat_seconds())

@@ -90,7 +90,7 @@ class RowSelector:
             task = self._tasks[options.job_id] = start_shared_task(self._prepare_rows(options))
             task.add_done_callback(lambda _: self._tasks.pop(options.job_id))
         if not (await asyncio.wait([task], timeout=timeout))[0]:
-            raise _create_pending_error(options)
+            raise self._create_pending_error(options)
         task.result()
 
     async def _prepare_rows(self, options: JobOptions) -> None:
@@ -121,7 +121,7 @@ class RowSelector:
             return
         pending = self._pending.setdefault(options.model, _PendingRows())
         if pending.lock.locked() and not may_scan:
-            raise _create_pending_error(options)
+            raise self._create_pending_error(options)
         pending.user_count += 1
         try:
             async with pending.lock:
@@ -221,7 +221,7 @@ class RowSelector:
             if key not in known and source[1] != ALL_ROWS
         }
         if missing and not may_scan:
-            raise _create_pending_error(options)
+            raise self._create_pending_error(options)
         if missing:
             is_incremental = len(missing) <= MAX_INCREMENTAL_FRACTION * len(sources)
             priority = None if is_incremental else options.priority
@@ -264,9 +264,11 @@ class RowSelector:
         results = dict.fromkeys(sources, SelectedRows(empty_list, merge_summaries([]), ()))
         return results | (await queue.select_rows(scanned, write_sequence) if scanned else {})
 
-
-def _create_pending_error(options: JobOptions) -> RequestPendingError:
-    return RequestPendingError(f"the rows of model {options.model!r} are still being selected")
+    def _create_pending_error(self, options: JobOptions) -> RequestPendingError:
+        message = f"the rows of model {options.model!r} are still being selected"
+        if other := self._term.job_slots.find_preempting_job(options.priority):
+            message += f", and job {other.job_id} has a higher priority"
+        return RequestPendingError(message)
 
 
 def _get_rows(partition: Partition) -> SelectedRows:

@@ -118,5 +118,11 @@ class ScanQueue:
         ]
         hedge_delay = MIN_HEDGE_SECONDS + HEDGE_SECONDS_PER_ROW * row_count / len(requests)
         return await run_hedged_operations(
-            blobs.network, workers, requests, hedge_delay, RETRY_TIMEOUT, (), self._is_suspended
+            blobs.network,
+            workers,
+            requests,
+            hedge_delay,
+            RETRY_TIMEOUT,
+            is_suspended=self._is_suspended,
+            failure_times=self._term.scan_failure_times,
         )

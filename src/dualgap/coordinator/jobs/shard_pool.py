@@ -203,7 +203,7 @@ class ShardPool:
             shards[self._servers[index].address].append(self._references[index])
         for address, references in shards.items():
             request = OpenShards(self.parent_id, self._model, self._plan, tuple(references))
-            self._notifications.start_task(
+            self._notifications.start_background_task(
                 self._term.context.network.call(address, request, timeout)
             )
 

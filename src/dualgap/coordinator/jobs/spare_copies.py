@@ -34,7 +34,7 @@ class SpareFetcher:
                 if self._is_idle() and self._history.moves:
                     await self._send_moves()
                 for key in [key for key in self._history.spare_copies if key not in fetches]:
-                    fetches[key] = tasks.start_task(self._fetch_copies(key))
+                    fetches[key] = tasks.start_background_task(self._fetch_copies(key))
                 await asyncio.sleep(POLL_SECONDS)
 
     def _is_idle(self) -> bool:

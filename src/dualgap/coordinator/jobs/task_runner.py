@@ -278,7 +278,9 @@ class TaskRunner:
         )
 
     def _start_call(self, task_id: str, request: RunAttempt | RunTask) -> None:
-        self._call_tasks[task_id] = self._calls.start_task(self._call_worker(task_id, request))
+        self._call_tasks[task_id] = self._calls.start_background_task(
+            self._call_worker(task_id, request)
+        )
 
     def _cancel_task(self, task_id: str) -> None:
         self._attempt.exclude_task(task_id)
@@ -288,7 +290,9 @@ class TaskRunner:
 
     def _send_notification(self, worker_id: str, request: Request[None]) -> None:
         address, timeout = self._workers[worker_id].address, self._attempt.request.timeout
-        self._notifications.start_task(self._term.context.network.call(address, request, timeout))
+        self._notifications.start_background_task(
+            self._term.context.network.call(address, request, timeout)
+        )
 
     def _revise_attempt(self, deadlines: Deadlines, limits: Mapping[str, float]) -> None:
         """A pass takes the partial work of the late owners if no others can finish their blocks."""

@@ -187,7 +187,7 @@ class WorkerPool:
         self._last_errors[node_id] = str(error)
         self.has_refused_write |= isinstance(error, DiskFullError)
         if node_id in self.workers and not isinstance(error, CallTimeoutError):
-            self._tasks.start_task(self._probe_worker(node_id))
+            self._tasks.start_background_task(self._probe_worker(node_id))
         if self._term.is_error_transient(error):
             return
         if node_id == self._term.context.node_id or isinstance(error, MissingBlobError):
@@ -411,7 +411,7 @@ class WorkerPool:
             # Between two attempts no call fails, and its blocks could load during the commit.
             if self._probed_times.get(worker_id) != member.last_heartbeat_time:
                 self._probed_times[worker_id] = member.last_heartbeat_time
-                self._tasks.start_task(self._probe_worker(worker_id))
+                self._tasks.start_background_task(self._probe_worker(worker_id))
         missed_time = self._missed_times.get(worker_id, math.inf)
         # A deadline that ends between two attempts leaves it a round of the next one to report.
         report_time = self._attempt_time + self._timing.get_round_seconds()

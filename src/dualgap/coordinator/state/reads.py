@@ -161,7 +161,7 @@ class StateReader:
     async def read_root(self) -> Root:
         """Return a root that was the latest at some time during this call."""
         pointer = await self._register.read_pointer(
-            lambda candidate: self._prefetches.start_task(self.read_root_at(candidate))
+            lambda candidate: self._prefetches.start_background_task(self.read_root_at(candidate))
         )
         return await self.read_root_at(pointer)
 

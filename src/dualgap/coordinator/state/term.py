@@ -63,6 +63,8 @@ class Term:
         self.shard_placements: dict[str, list[str]] = {}
         # By model, the servers that have delayed its pulls.
         self.slow_servers: dict[str, SlowServers] = {}
+        # By worker, when its last part of a selection failed or was late.
+        self.scan_failure_times: dict[str, float] = {}
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
         self.job_feedback: dict[str, JobFeedback] = {}

@@ -136,8 +136,7 @@ class HttpApi:
         if revision is not None:
             if revision > await self._count_responses():
                 raise InvalidInputError(f"revision={revision} does not exist yet")
-            identified = identify_change(change, revision)
-            return await repeat_while_pending(lambda: call_leader(identified))
+            change = identify_change(change, revision)
 
         async def get_change() -> api.Change[Reply]:
             """A caller that has left may have made later changes before responses were counted."""
@@ -145,6 +144,8 @@ class HttpApi:
                 raise UnavailableError("the caller has closed its connection")
             return change
 
+        if revision is not None:
+            return await repeat_while_pending(get_change, call_leader)
         return await commit_planned_change(self._count_responses, get_change, call_leader)
 
     async def _choose_server(self) -> str:

@@ -1,4 +1,4 @@
-"""Open bugs of --where, in the simulator. Each test also runs without its trigger."""
+"""Submissions with --where, in the simulator."""
 
 import asyncio
 import dataclasses
@@ -19,7 +19,6 @@ from dualgap.storage.digests import compute_digest
 from dualgap.storage.records import encode_record
 from dualgap.training.manifest import Manifest, Plan
 from tests.coordinator.support import create_simulation, run_steps
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation import datasets
 from tests.simulation.history import History
 from tests.simulation.runner import wait_until
@@ -58,10 +57,7 @@ async def submit_selection(simulation, markets):
     assert (await simulation.client.send_change(api.SubmitJob(options))).is_active
 
 
-@pytest.mark.parametrize(
-    "has_imports",
-    [False, pytest.param(True, marks=mark_known_issue("selection-starves-during-imports"))],
-)
+@pytest.mark.parametrize("has_imports", [False, True])
 def test_selection_is_submitted_with_a_cut_off_worker(simulation, has_imports):
     """The worker is the first that a scan chooses."""
     workers = simulation.cluster.list_machines("worker")
@@ -82,8 +78,7 @@ def test_selection_is_submitted_with_a_cut_off_worker(simulation, has_imports):
         if has_imports:
             tasks.append(asyncio.create_task(import_periodically()))
         done, _ = await asyncio.wait(tasks, timeout=40, return_when=asyncio.FIRST_COMPLETED)
-        if not done:
-            raise KnownIssueError("the job was not queued within timeout=40 s")
+        assert done, "the job was not queued within timeout=40 s"
         done.pop().result()
 
     run_steps(simulation, submit_job)
