@@ -129,6 +129,9 @@ def test_spilled_content_has_no_name_and_is_unmapped_with_its_last_reference(tmp
 
 @use_virtual_time
 async def test_deleted_segments_expire_also_after_a_restart_but_not_during_an_outage():
+    async def are_blobs_reachable():
+        return not cluster.paused
+
     cluster, disk = MemoryCluster(1, 1), MemoryDisk()
     client, released = cluster.create_client(), []
     cache = BlockCache(disk, client)
@@ -137,7 +140,7 @@ async def test_deleted_segments_expire_also_after_a_restart_but_not_during_an_ou
     await client.network.call("s0", DeleteBlobs([deleted[0].blob], ProtectedWriteSequences(2)), 5.0)
     cluster.paused.add("s0")
     with TaskSet() as tasks:
-        tasks.start_task(BlockCache(disk, client).run_expiry(released.append))
+        tasks.start_task(BlockCache(disk, client).run_expiry(released.append, are_blobs_reachable))
         await asyncio.sleep(5 * block_cache.EXPIRY_SECONDS)
         assert len(disk.files) == 2
         cluster.paused.clear()

@@ -30,6 +30,7 @@ from dualgap.node.leader_link import WORKER_DISCOVERY_SECONDS
 from dualgap.protocol import api, snapshots
 from dualgap.runtime.concurrency import gather_results, get_loop_time, map_concurrently
 from dualgap.scheduling.throughput import SLOW_SHARE
+from dualgap.storage.blob_messages import AreBlobsReachable
 from dualgap.storage.maintenance import MaintenanceReport
 from dualgap.transport.calls import Access, Request
 
@@ -50,6 +51,7 @@ LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys([api.GetStatus, api.GetJob], Access.READER),
     **dict.fromkeys([api.OpenImport, api.AnnounceBlocks, api.CloseImport], Access.OPERATOR),
     **dict.fromkeys([api.HashOldPartitions, api.ListCachedBlocks], Access.OPERATOR),
+    AreBlobsReachable: Access.OPERATOR,
     **dict.fromkeys([snapshots.TakeSnapshot, snapshots.CheckRestore], Access.OPERATOR),
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
@@ -139,6 +141,8 @@ class Leader:
                 return await self._identities.hash_partitions(request.datasets)
             case api.ListCachedBlocks():
                 return self._term.list_cached_keys()
+            case AreBlobsReachable():
+                return self._are_blobs_reachable()
             case api.OpenImport():
                 self._update_server_set()
                 self._snapshots.renew_lease(request.lease_id)
@@ -166,6 +170,10 @@ class Leader:
             queue = self._submission_queue.admit_submission(request.options)
         async with queue:
             return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
+
+    def _are_blobs_reachable(self) -> bool:
+        report = self._collector.report
+        return report is not None and not report.missing_count
 
     async def _migrate_weights(self) -> None:
         while True:
@@ -222,14 +230,12 @@ class Leader:
                 await self._operations.run_exclusively(self._operations.archive_jobs)
                 if self._membership.drained_nodes:  # A later leader may have ended the drain.
                     await self._term.confirm_leadership()
-                report = self._collector.report
                 await self._term.registry.expire_nodes(
-                    report is not None and not report.missing_count,
-                    self._file_workers.has_imported_rows,
+                    self._are_blobs_reachable(), self._file_workers.has_imported_rows
                 )
                 self._update_server_set()  # The commit must not list an expired server.
                 await self._file_workers.commit_workers()
-                if report is not None and report.missing_count:
+                if (report := self._collector.report) is not None and report.missing_count:
                     await self._term.writer.replace_lost_root()
                     await self._operations.run_exclusively(self._remove_lost_job_records)
 

@@ -68,6 +68,10 @@ class ReadExtents(Request[list[memoryview | None]], frozen=True):
     extents: list[tuple[Digest, Unsigned, Unsigned]]
 
 
+class AreBlobsReachable(Request[bool], frozen=True):
+    """To the leader: whether its last scan has found every referenced blob on the live servers."""
+
+
 class FindBlobs(Request[list[Digest]], frozen=True):
     """Return those of digests that the server stores.
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from itertools import accumulate, pairwise
 
 from dualgap.errors import DualgapError, UnavailableError
@@ -104,10 +104,15 @@ class BlockCache:
                 return [copy.data[start:stop] for start, stop in pairwise(offsets)]
         return None
 
-    async def run_expiry(self, release_segments: Callable[[set[Digest]], None]) -> None:
+    async def run_expiry(
+        self,
+        release_segments: Callable[[set[Digest]], None],
+        are_blobs_reachable: Callable[[], Awaitable[bool]],
+    ) -> None:
         """Delete the files whose segments garbage collection has deleted from the servers.
 
         release_segments receives those segments, so that the caller can unmap their rows too.
+        are_blobs_reachable decides while all replicas of a segment could be on absent servers.
         """
         while True:
             await asyncio.sleep(EXPIRY_SECONDS)
@@ -115,7 +120,9 @@ class BlockCache:
             names = [*self._files, *await run_disk_operation(list_file_sizes, self._disk)]
             segments = self._requested_blobs.union(map(_get_segment, names))
             with contextlib.suppress(UnavailableError):
-                if deleted := await self._find_deleted_segments(segments):
+                is_conclusive = self._has_few_absent_servers()
+                deleted = await self._find_deleted_segments(segments)
+                if deleted and (is_conclusive or await are_blobs_reachable()):
                     release_segments(deleted)
                     self._requested_blobs -= deleted
                     names = [name for name in names if _get_segment(name) in deleted]
@@ -123,12 +130,16 @@ class BlockCache:
             if self._files:
                 await self._evict_files(0)
 
-    async def _find_deleted_segments(self, segments: set[Digest]) -> set[Digest]:
+    def _has_few_absent_servers(self) -> bool:
         server_set = self._blobs.server_set
-        addresses = [server.address for server in server_set.servers if server.is_live]
         absent_count = sum(not server.is_live for server in server_set.list_remaining_servers())
-        if not addresses or absent_count >= server_set.replica_count:
-            raise UnavailableError("all replicas of a segment may be on absent servers")
+        return absent_count < server_set.replica_count
+
+    async def _find_deleted_segments(self, segments: set[Digest]) -> set[Digest]:
+        """Return those that no live server has."""
+        addresses = [server.address for server in self._blobs.server_set.servers if server.is_live]
+        if not addresses:
+            raise UnavailableError("no server is live")
 
         async def find_segments(address: str, candidates: set[Digest]) -> None:
             if candidates:

@@ -21,6 +21,7 @@ from dualgap.runtime.concurrency import (
 )
 from dualgap.runtime.retries import retry_unavailable
 from dualgap.runtime.tasks import TaskSet
+from dualgap.storage.blob_messages import AreBlobsReachable
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.cache_files import MappingDisk
 from dualgap.storage.digests import Digest
@@ -85,7 +86,8 @@ class Worker:
         self._operations = add_operation_handlers(context, self._link, self._rows)
 
     async def run(self) -> None:
-        expiry = self._block_cache.run_expiry(self._release_segments)
+        are_blobs_reachable = partial(self._link.call_coordinator, AreBlobsReachable())
+        expiry = self._block_cache.run_expiry(self._release_segments, are_blobs_reachable)
         with self._tasks:
             await gather_results(
                 [self._link.run(), self._release_idle_rows(), self._register_files(), expiry]
