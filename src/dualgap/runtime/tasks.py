@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Container, Coroutine
 from typing import Any, Generic, TypeVar
 
 from dualgap.errors import DualgapError
@@ -149,6 +149,9 @@ class TaskCache(Generic[Item, Result]):
         future = asyncio.get_running_loop().create_future()
         future.set_result(result)
         self._insert_future(key, future)
+
+    def retain_keys(self, keys: Container[Item]) -> None:
+        self._futures = {key: future for key, future in self._futures.items() if key in keys}
 
     def _insert_future(self, key: Item, future: asyncio.Future[Result]) -> None:
         self._futures.pop(key, None)

@@ -104,3 +104,18 @@ def test_leader_reads_back_no_plan_or_dataset(monkeypatch):
         assert not {Plan, Dataset, references.StartingPlan}.intersection(record_types)
 
     run_steps(simulation, run_refreshes)
+
+
+def test_coordinators_keep_no_superseded_datasets():
+    simulation, client, _ = create_simulation()
+    coordinators = simulation.cluster.list_machines("coordinator")
+
+    async def change_dataset():
+        for index in range(10):
+            await client.send_change(api.DeleteDataset("window", (), {str(index): ()}))
+            for machine in coordinators:
+                await client.send_request(api.ListDatasets(), machine.address)
+        readers = [machine.node.reader for machine in coordinators]
+        assert max(len(reader._records[Dataset]._futures) for reader in readers) <= 2
+
+    run_steps(simulation, change_dataset)

@@ -79,6 +79,8 @@ class StateReader:
         self._records = {
             kind: TaskCache[Digest, Any](count) for kind, count in CACHED_RECORD_COUNTS.items()
         }
+        # The sequence and the datasets of the root for which obsolete datasets were last evicted.
+        self._eviction_sequence, self._dataset_digests = 0, dict[str, Digest]()
 
     async def read_record(self, digest: Digest, record_type: type[Record]) -> Record:
         """Never raises NotFoundError, because the user's model or job may well exist."""
@@ -166,6 +168,7 @@ class StateReader:
         return await self.read_root_at(pointer)
 
     async def read_dataset(self, root: Root, name: str) -> Dataset:
+        self._evict_obsolete_datasets(root)
         if name not in root.datasets:
             raise NotFoundError(f"dataset {name!r} does not exist")
         try:
@@ -175,6 +178,12 @@ class StateReader:
                 f"dataset {name!r} is lost ({error}): restore the servers' disks, or run "
                 f"`dualgap dataset delete {name}` and import its files again"
             ) from error
+
+    def _evict_obsolete_datasets(self, root: Root) -> None:
+        """One that awaits its commit stays, because the root's datasets do not change meanwhile."""
+        if root.sequence > self._eviction_sequence and root.datasets != self._dataset_digests:
+            self._eviction_sequence, self._dataset_digests = root.sequence, root.datasets
+            self._records[Dataset].retain_keys(list_references(root))
 
     async def read_archived_jobs(self, root: Root) -> tuple[Job, ...]:
         """Return none if the archive is lost."""
