@@ -8,10 +8,13 @@ from msgspec.structs import replace
 
 from dualgap.errors import InvalidInputError
 from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import IDLE_SECONDS
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
+from dualgap.training.manifest import Plan
 from dualgap.training.messages import CacheBlocks
-from tests.coordinator.support import wait_for_repair
+from tests.coordinator.support import run_steps, wait_for_repair
+from tests.simulation.replicas import get_index_entries
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EAGER_COLLECTION, Scenario
 from tests.worker.support import list_blocks
@@ -138,3 +141,54 @@ def test_workers_erase_deleted_rows_after_the_removal_of_a_drained_server():
         await wait_until(lambda: not any(machine.disks[0].list_files() for machine in workers))
 
     simulation.run_scenario(remove_server_and_rows)
+
+
+@pytest.mark.parametrize("are_rows_deleted", [True, False])
+def test_workers_erase_only_deleted_rows_while_three_servers_are_absent(are_rows_deleted):
+    """Either each server is repaired before the next one stops, or they take all replicas away."""
+    scenario = Scenario(0, server_count=8, activities=(), read_seconds=50.0)
+    simulation = Simulation(scenario)
+    client, cluster = simulation.client, simulation.cluster
+    segment = list_blocks("p0")[0].reference.location.blob
+
+    def has_cached_rows():
+        names = (name for item in cluster.list_machines("worker") for name in item.disks[0].files)
+        return any(name.startswith(segment) for name in names)
+
+    async def stop_servers():
+        await run_job(simulation, "model")
+        await wait_for_repair(simulation)
+        servers = cluster.list_machines("server")
+        for server in [item for item in servers if segment in get_index_entries(item)]:
+            server.begin_outage(loses_power=False)
+            if are_rows_deleted:
+                await asyncio.sleep(10)
+                await wait_for_repair(simulation)
+        if are_rows_deleted:
+            await client.send_change(api.DeleteDataset("window", None))
+            await client.send_change(api.DeleteModel("model"))
+        await asyncio.sleep(50)
+        assert sum(server.node is None for server in servers) == 3
+        assert has_cached_rows() != are_rows_deleted
+
+    run_steps(simulation, stop_servers)
+
+
+def test_workers_keep_only_the_last_state_of_each_model():
+    """The jobs of "first" have no rows in common, so none takes over its predecessor's state."""
+    simulation = Simulation(Scenario(0, worker_count=1, activities=(), read_seconds=50.0))
+    (worker,), history = simulation.cluster.list_machines("worker"), simulation.history
+
+    async def run_jobs():
+        jobs = ("first", "window"), ("second", "p2"), ("first", "sparse"), ("first", "large")
+        for index, (model, dataset) in enumerate(jobs):
+            if dataset != "window":
+                await simulation._workload._import_partitions(dataset, (dataset,))
+            options = JobOptions(job_id := str(index), model, (dataset,), gap=0.1)
+            await simulation.client.send_change(api.SubmitJob(options))
+            await wait_until(lambda key=job_id: not history.states[-1].find_job(key).is_active)
+        await asyncio.sleep(3 * IDLE_SECONDS)
+        plans = (history.replicas.get_record(key, Plan) for key in worker.node._jobs.states)
+        assert sorted(plan.job_id for plan in plans) == ["1", "3"]
+
+    run_steps(simulation, run_jobs)

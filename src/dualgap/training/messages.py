@@ -70,6 +70,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     If it lacks the memory, it releases all except owned_block_ids, or raises MemoryFullError.
     It may evict the state of any other job than those of running_plans. With
     prepares_pass, it also does the part of its first pass that depends only on the rows.
+    The job supersedes the states of the earlier jobs of its model.
     """
 
     attempt_id: AttemptId
@@ -80,6 +81,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     owned_block_ids: tuple[int, ...] = ()
     running_plans: tuple[Digest, ...] = ()
     prepares_pass: bool = False
+    model: str = ""
 
 
 class ShardReference(msgspec.Struct, frozen=True, array_like=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass
+from operator import attrgetter
 
 from dualgap.errors import UnavailableError
 from dualgap.membership.heartbeats import AttemptId, RunningJobs
@@ -21,6 +22,7 @@ from dualgap.worker.tasks import WorkerTasks
 class JobState:
     """A later job on mostly the same rows takes over store and exchange."""
 
+    model: str
     store: RowStore
     exchange: ShardExchange
     job: WorkerJob
@@ -31,7 +33,10 @@ class JobState:
 
 
 class JobTable:
-    """The state of a stopped job stays until SharedRows evicts it, or until it expires."""
+    """The state of a stopped job stays until SharedRows evicts it, or until it expires.
+
+    It also ends with its model's next job, because no later job starts from its duals.
+    """
 
     def __init__(self, context: NodeContext, link: LeaderLink, shared: SharedRows) -> None:
         self.states: dict[Digest, JobState] = {}
@@ -64,12 +69,16 @@ class JobTable:
         return next(matches, None) or WorkerTasks(self._context)
 
     def release_stopped_jobs(self, retention_seconds: float) -> None:
-        """Release their updates, and everything of those unused for retention_seconds."""
+        """Release their updates, and everything if superseded or unused for retention_seconds."""
+        newest = {
+            state.model: state
+            for state in sorted(self.states.values(), key=attrgetter("last_load_id"))
+        }
         for state in [state for state in self.states.values() if state.store.has_stopped()]:
             if (seconds := get_loop_time() - state.use_time) > IDLE_SECONDS:
                 state.tasks.cancel_tasks()
                 state.job.release_results()
-                if seconds >= retention_seconds:
+                if seconds >= retention_seconds or state is not newest[state.model]:
                     state.store.close()
 
     async def use_idle_time(self) -> None:
@@ -87,7 +96,7 @@ class JobTable:
 
     def _create_state(self, request: LoadBlocks, keys: set[int]) -> JobState:
         context, link, plan = self._context, self._link, request.plan
-        if previous := self._find_predecessor(keys):
+        if previous := self._find_predecessor(keys, request.model):
             self._remove_state(previous.job.plan)
             store, exchange = previous.store, previous.exchange
             self._shared.stores.remove(store)
@@ -96,9 +105,11 @@ class JobTable:
             store, exchange = RowStore(context, link.blobs, self._shared), ShardExchange(context)
         job = WorkerJob(context, link.blobs, store, exchange, plan, request.problem)
         tasks = WorkerTasks(context, self._closed_id)
-        state = self.states[plan] = JobState(
-            store, exchange, job, tasks, request.attempt_id, get_loop_time(), asyncio.Event()
+        load_id, opened = request.attempt_id, asyncio.Event()
+        state = JobState(
+            request.model, store, exchange, job, tasks, load_id, get_loop_time(), opened
         )
+        self.states[plan] = state
         store.has_stopped = lambda: link.running_jobs.has_stopped(plan, self._get_last_id(plan))
         store.on_close = lambda: self._remove_state(plan)
         return state
@@ -107,15 +118,19 @@ class JobTable:
         state = self.states.get(plan)
         return state.last_load_id if state else (0, 0)
 
-    def _find_predecessor(self, keys: set[int]) -> JobState | None:
-        """Return the stopped job with the most of keys, if those are half of its blocks."""
-        best, max_count = None, 1
+    def _find_predecessor(self, keys: set[int], model: str) -> JobState | None:
+        """Return the stopped job with the most of keys, if those are half of its blocks.
+
+        A job of model comes first, because the other models still need their states.
+        """
+        best, best_rank = None, (False, 1)
         for state in self.states.values():
             blocks = state.store.blocks
             if state.store.has_stopped() and len(blocks) <= 2 * len(keys):
                 count = len(blocks.keys() & keys)
-                if count >= max_count and 2 * count >= len(blocks):
-                    best, max_count = state, count
+                rank = state.model == model, count
+                if count and rank >= best_rank and 2 * count >= len(blocks):
+                    best, best_rank = state, rank
         return best
 
     def _remove_state(self, plan: Digest) -> None:

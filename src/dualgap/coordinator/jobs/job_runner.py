@@ -112,7 +112,9 @@ class JobRunner:
             # The rounds of a warm start are as long as those of the job that it continues.
             plan.problem.is_warm * term.worker_history.round_seconds.get(job.options.model, 0.0),
         )
-        self.workers = WorkerPool(term, slot, plan, manifest, table, cached_groups, self._timing)
+        self.workers = WorkerPool(
+            term, slot, plan, manifest, table, cached_groups, self._timing, job.options.model
+        )
         self._shards = ShardPool(term, slot, self._timing, plan, job.options.model)
         self._feedback = term.open_feedback(
             job.options.job_id, JobFeedback(manifest.plan, plan.problem, table.current_count)

@@ -68,6 +68,7 @@ class WorkerPool:
         table: BlockTable,
         cached_groups: Sequence[DualGroup],
         timing: Timing,
+        model: str,
     ) -> None:
         self.manifest = manifest
         self.group_index = GroupIndex(manifest.groups)
@@ -83,7 +84,7 @@ class WorkerPool:
         last_owners = [(group.worker_id, group.block_ids) for group in cached_groups]
         recorded = ((worker.node_id, ids) for worker, ids in self._recorded_blocks.items())
         self.scheduler = BlockAssignment(table, [*last_owners, *recorded])
-        self._term, self._plan, self._timing = term, plan, timing
+        self._term, self._plan, self._timing, self._model = term, plan, timing, model
         self._loader = BlockLoader(
             term, table, self.scheduler, timing, self._create_load, self._record_batch
         )
@@ -551,6 +552,7 @@ class WorkerPool:
             owned_ids,
             self._term.list_running_jobs().plans,
             prepares_pass=worker_id in self._joining_ids,
+            model=self._model,
         )
 
     def _record_batch(self, worker_id: str, error: DualgapError | None) -> None:
