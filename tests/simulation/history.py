@@ -179,6 +179,9 @@ class History:
             require_property(len(set(names)) == len(names), "history", f"duplicate jobs: {names}")
         is_trained = any(map(state.is_protected, models))
         require_property(not is_trained, "history", f"one of {models} is protected and has a job")
+        for job in state.root.jobs:
+            if previous.find_job(job.options.job_id) is None:
+                self.rounds.record_submission(job, previous.datasets)
         for old_job in previous.jobs:
             job_id = old_job.options.job_id
             job = state.find_job(job_id)
@@ -197,15 +200,23 @@ class History:
                 is_unchanged = (job.state, job.head, rounds) == expected
                 require_property(is_unchanged, "history", f"job {job_id} changed after its end")
                 continue
-            if job.head != old_job.head:
+            if job.candidate_index > old_job.candidate_index:
+                self.rounds.check_candidate(old_job, job)
+            elif job.head != old_job.head:
                 if job_id in self.stalling_job_ids and job.round_count == old_job.round_count:
                     self.rounds.check_cold_restart(old_job, job)
                 else:
                     self.rounds.check_round(old_job.head, job.head)
+            if job.candidates and job.is_active and job.evaluated_version:
+                self.rounds.check_version(job.evaluated_version)
             self._check_job_result(job, state.find_version(job.options.model, "latest"))
 
     def _check_job_result(self, job, latest):
-        if job.state == "certified":
+        if job.state == "certified" and job.candidates:
+            is_published = job.candidate_index == len(job.candidates) and latest.certified
+            is_published &= latest == job.evaluated_version
+            require_property(is_published, "selection", f"a penalty selection ended at {latest}")
+        elif job.state == "certified":
             self.rounds.check_certified_job(job, latest)
         elif job.state == "failed" and not job.reason.startswith(LIMIT_REASONS):
             require_property(

@@ -23,7 +23,13 @@ from dualgap.solver.steps import create_solver_state
 from dualgap.storage.weights import WeightIndex, decode_weight_part
 from dualgap.training.manifest import Manifest, Plan, create_weight_index, enumerate_blocks
 from dualgap.training.messages import RunAttempt, RunTask, WorkerResult
-from tests.simulation.datasets import compute_objective, compute_optimum, create_original_rows
+from tests.simulation.datasets import (
+    SELECTABLE_HOURS,
+    RowChoice,
+    compute_objective,
+    compute_optimum,
+    create_job_rows,
+)
 from tests.simulation.violations import require_property
 
 # The rounding error of the checker's own float64 sums.
@@ -71,6 +77,22 @@ class RoundChecker:
         self._reports = defaultdict(lambda: defaultdict(dict))  # by base, attempt id, task id
         self._blocks = {}
         self._dual_links = {}
+        self._job_rows = defaultdict(lambda: (None, None))  # by job id and is_holdout
+
+    def record_submission(self, job, datasets):
+        """Derive the rows of a job on SELECTABLE_HOURS from its options, and not from its plan."""
+        options = job.options
+        for is_holdout, name in enumerate([options.datasets[0], options.validation_dataset]):
+            partitions = datasets[name].partitions if name in datasets else ()
+            identities = tuple(sorted(partition.identity for partition in partitions))
+            if identities and identities[0] in SELECTABLE_HOURS:
+                choice = RowChoice(
+                    options.where.get("market", ()),
+                    options.label_column is not None,
+                    datasets[name].min_interval // 3600,
+                    options.half_life is not None and not is_holdout,
+                )
+                self._job_rows[options.job_id, is_holdout] = identities, choice
 
     def record_reply(self, address, request, reply):
         request = request.attempt if isinstance(request, RunTask) else request
@@ -161,6 +183,24 @@ class RoundChecker:
             f"a certified job ended at {version}",
         )
 
+    def check_candidate(self, old_job, job):
+        """Require the holdout loss of a certified candidate, and that the best one is kept."""
+        version, index = old_job.evaluated_version, old_job.candidate_index
+        self.check_certified_job(old_job, version)
+        self.check_version(version)
+        model, (identities, choice) = self.models[version.manifest], self._job_rows[version.job, 1]
+        objective = replace(model.plan.problem.objective, l1=0.0, l2=0.0)
+        expected = compute_objective(identities, objective, model.weights, model.intercept, choice)
+        losses = [candidate.holdout_loss for candidate in job.candidates[: index + 1]]
+        require_property(
+            job.candidate_index == index + 1 and math.isclose(losses[-1], expected, rel_tol=1e-9),
+            "selection",
+            f"candidate {index} has the holdout loss {expected}, but the job has {job.candidates}",
+        )
+        best = version if losses.index(min(losses)) == index else old_job.best_version
+        kept = job.best_version if job.is_active else job.evaluated_version
+        require_property(kept.manifest == best.manifest, "selection", f"{kept} is not the best")
+
     def check_version(self, version):
         if version.manifest not in self.models:
             self.models[version.manifest] = self._audit_manifest(version.manifest, version.weights)
@@ -185,10 +225,11 @@ class RoundChecker:
 
     def _check_certificate(self, version):
         model, dual_model = self.models[version.manifest], self.models.get(version.dual_manifest)
-        identities = tuple(sorted(partition.identity for partition in model.plan.partitions))
+        identities, choice = self._job_rows[model.plan.job_id, False]
+        identities = identities or tuple(sorted(item.identity for item in model.plan.partitions))
         objective = model.plan.problem.objective
-        value = compute_objective(identities, objective, model.weights, model.intercept)
-        optimum = compute_optimum(identities, objective)
+        value = compute_objective(identities, objective, model.weights, model.intercept, choice)
+        optimum = compute_optimum(identities, objective, choice)
         tolerance = TOLERANCE * max(1.0, value)
         require_property(
             version.primal >= value - tolerance
@@ -232,7 +273,8 @@ class RoundChecker:
         require_property(is_same, "model", f"round {manifest.round} serves other weights")
         base = replicas.get_record(manifest.base, Manifest)
         auditor = RowAuditor(problem, manifest.solver, *model, Threads())
-        rows = [create_original_rows(partition.identity) for partition in plan.partitions]
+        _, choice = self._job_rows[plan.job_id, False]
+        rows = [create_job_rows(partition.identity, choice) for partition in plan.partitions]
         selections = [
             BlockSelection(index, (scale, scale), decay=decay)
             for index, (scale, decay) in enumerate(plan.list_weightings()[: len(rows)])

@@ -13,6 +13,7 @@ from tests.simulation.client import CheckedClient
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.history import History
+from tests.simulation.replicas import get_index_entries
 from tests.simulation.violations import Violation
 from tests.simulation.workload import Workload
 
@@ -80,6 +81,11 @@ class Simulation:
             checked_replies=self.client.reply_count,
             warm_starts=sum(job.warm_start_version is not None for job in state.jobs),
         )
+        counts.update(
+            selections=sum(job.options.has_selection for job in state.jobs),
+            validated_candidates=sum(job.candidate_index for job in state.jobs),
+            waiting_jobs=sum(job.queued_seconds > 0 for job in state.jobs),
+        )
         counts.update(f"jobs_{job.state}" for job in state.jobs)
         counts.update(f"fault_{kind}" for kind in self.injector.fault_counts.elements())
         return counts
@@ -102,6 +108,22 @@ class Simulation:
             await require_progress("a read on every coordinator", gather_results(reads))
             for reader in readers:
                 reader.cancel()
+        if cluster.scenario.deletes_everything:
+            await require_progress("the deletions", self._workload.delete_everything())
+            await require_progress("garbage collection", wait_until(self._has_erased_rows))
+
+    def _has_erased_rows(self):
+        """Tell whether no running server or worker has a segment that any state has referenced."""
+        segments = {
+            digest
+            for state in self.history.states[1:]
+            for digest, description in state.references.items()
+            if description in ("segment", "duals")
+        }
+        stored = [get_index_entries(item) or () for item in self.cluster.list_machines("server")]
+        for worker in self.cluster.list_machines("worker"):
+            stored.append([name.partition(".")[0] for name in worker.disks[0].list_files()])
+        return all(map(segments.isdisjoint, stored))
 
     def _is_fully_replicated(self):
         counts = self.history.replicas.count_copies(self.history.get_newest_state().references)

@@ -31,6 +31,7 @@ OTHER_REQUESTS = (
     *("ReadRoot", "ReadExtents", "ListBlobs", "DeleteBlobs", "ReplicateBlobs", "AddPartitions"),
     *("ForwardedRequest", "Heartbeat", "RelayPutBlob", "PullBase"),
 )
+SELECTION_REQUESTS = ("SelectPartitions", "SelectPartitions", "FilterBlocks", "EvaluateVersion")
 SHORT_FAULT_SECONDS = (0.002, 0.02, 0.1)
 # Below the absence limit, below the lease, beyond the lease, and beyond the retry limits.
 FAULT_SECONDS = (0.05, 0.3, 1.0, 3.0) * 4 + (0.3, 12.0)
@@ -98,6 +99,7 @@ class Scenario:
     max_rounds: int = 200
     job_timeout: float | None = None
     read_seconds: float = 0.3
+    deletes_everything: bool = False
     constants: dict[str, float] = field(default_factory=dict)
     fault_sequences: tuple[tuple[Fault, ...], ...] = ()
 
@@ -319,6 +321,38 @@ def add_full_disks(scenario):
     )
 
 
+def add_selections(scenario):
+    """Jobs select rows and penalties. Further faults hit their scans and holdout evaluations."""
+    generator = random.Random(f"selections/{scenario.seed}")
+    kinds = "kill", "pause", "power_loss", "link_failure", "full_disk", "cache_damage"
+    faults = tuple(
+        replace(
+            _generate_fault(generator, kinds, FAULT_SECONDS),
+            trigger=generator.choice(SELECTION_REQUESTS) + generator.choice(["", "Reply"]),
+            trigger_count=generator.randint(1, 3),
+        )
+        for _ in range(generator.randint(2, 6))
+    )
+    constants = {
+        "coordinator.jobs.row_selection.RETENTION_SECONDS": generator.choice([0.5, 20.0]),
+        "coordinator.jobs.spare_copies.MAX_BUSY_SECONDS": generator.choice([0.0, 60.0]),
+    }
+    return replace(
+        scenario,
+        activities=(*scenario.activities, "train_selections"),
+        target_gap=max(scenario.target_gap, 0.03),
+        max_rounds=30,
+        deletes_everything=True,
+        constants=scenario.constants | constants,
+        fault_sequences=(*scenario.fault_sequences, faults),
+    )
+
+
+def add_limits(scenario):
+    """Selections and other jobs wait for each other and for workers, on servers that fill up."""
+    return add_selections(add_concurrent_jobs(add_full_disks(scenario)))
+
+
 def remove_replicas(scenario):
     """Use one replica, as with SQLite, and add the faults that its witnesses must handle."""
     generator = random.Random(f"single_replica/{scenario.seed}")
@@ -351,6 +385,8 @@ EXTENSIONS = {
     "feature_sets": add_feature_sets,
     "concurrent_jobs": add_concurrent_jobs,
     "full_disks": add_full_disks,
+    "selections": add_selections,
+    "limits": add_limits,
 }
 
 

@@ -84,6 +84,9 @@ class State:
         manifests += [version.dual_manifest for version in versions + evaluated]
         manifests += [version.next_manifest for version in versions]
         partitions = [item for dataset in self.datasets.values() for item in dataset.partitions]
+        for digest in (digest for job in active_jobs for digest in job.datasets.values()):
+            references[digest] = "dataset"
+            partitions += get_record(digest, Dataset).partitions
         for digest in dict.fromkeys(filter(None, manifests)):
             manifest = get_record(digest, Manifest)
             references.update({digest: "manifest", manifest.plan: "plan"})

@@ -10,20 +10,24 @@ from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.runtime.concurrency import gather_results
-from dualgap.schema.specification import EventTime, FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
 from tests.simulation.client import CALL_TIMEOUT, RETRY_SECONDS
 from tests.simulation.datasets import (
     HALF_LIFE_HOURS,
+    HOLDOUT_HOURS,
     HOURS,
+    LOG_HOURS,
     SMALL_IDENTITIES,
     WINDOW_HOURS,
+    create_specification,
     encode_partition,
 )
 
 MODELS = ("staging", "production")
 DATASETS = ("window", "scratch")
 PENALTIES = ((None, "10/n"), (None, "2/n"), ("1/n", "5/n"), ("3/n", None))
+MARKET_CHOICES = (None, ("us",), ("de",), ("se",), ("de", "se"))
+LOG_WINDOW_HOURS = 3
 # A read that is sent to a paused coordinator must still be open when the coordinator resumes.
 READ_TIMEOUT = 10.0
 PROBE_SECONDS = 0.25
@@ -49,6 +53,7 @@ class Workload:
             "configure_models": self._configure_models,
             "slide_window": self._slide_window,
             "train_small_model": self._train_small_model,
+            "train_selections": self._train_selections,
         }
         await gather_results(activities[name]() for name in self._scenario.activities)
 
@@ -99,9 +104,7 @@ class Workload:
         client, blobs = self._client, BlobClient(self._client.network)
         encoded = [encode_partition(identity) for identity in identities]
         partitions = tuple(item.partition for item in encoded)
-        specification = FeatureSpecification()
-        if identities[0] in HOURS:
-            specification = replace(specification, event_time=EventTime(("time",), 3600))
+        specification = create_specification(identities[0])
         while True:
             lease_id = f"lease-{next(self._counter)}"
             lease = await client.send_request(api.OpenImport(lease_id))
@@ -191,6 +194,59 @@ class Workload:
             if start:
                 await self._client.send_change(api.DeleteDataset("hours", (identities[start - 1],)))
             await self._run_job(replace(options, job_id=f"job-{next(self._counter)}"))
+
+    async def _import_window(self, dataset, hours, identities):
+        """Import identities into a window of LOG_WINDOW_HOURS that ends with the last of them."""
+        min_hour = hours[identities[-1]] - LOG_WINDOW_HOURS + 1
+        expiry = 3600 * min_hour, 3600 * LOG_WINDOW_HOURS, {}
+        await self._import_partitions(dataset, identities, expiry)
+
+    async def _train_selections(self):
+        """Several models select rows and penalties, while the window of their dataset slides."""
+        identities = tuple(LOG_HOURS)
+
+        async def slide_window():
+            for expired, added in zip(identities, identities[LOG_WINDOW_HOURS:], strict=False):
+                for _ in range(3):
+                    await self._wait_random_time()
+                await self._client.send_change(api.DeleteDataset("logs", (expired,)))
+                await self._import_window("logs", LOG_HOURS, (added,))
+
+        await self._import_window("logs", LOG_HOURS, identities[:LOG_WINDOW_HOURS])
+        await self._import_window("holdout", HOLDOUT_HOURS, tuple(HOLDOUT_HOURS))
+        models = [self._train_selection() for _ in range(self._random.randint(1, 3))]
+        await gather_results([slide_window(), *models])
+
+    async def _train_selection(self):
+        """Most jobs of the model repeat its conditions, and so inherit its selected rows."""
+        random, model = self._random, f"selection-{next(self._counter)}"
+        label_column = random.choice([None, None, "conversion"])
+        half_life = random.choice([None, f"{HALF_LIFE_HOURS}h"])
+        markets = random.choice(MARKET_CHOICES)
+        for _ in range(random.randint(2, 3)):
+            await self._wait_random_time()
+            markets = random.choice(MARKET_CHOICES) if random.random() < 0.2 else markets
+            options = replace(
+                self._create_options(model),
+                datasets=("logs",),
+                label_column=label_column,
+                where={"market": markets} if markets else {},
+                half_life=half_life,
+                priority=random.choice([0, 0, 0, 0, 1, -1]),
+            )
+            if random.random() < 0.4:
+                path = ("30/n", "10/n", "3/n")[: random.randint(2, 3)]
+                options = replace(options, l2=None, l2_path=path, validation_dataset="holdout")
+            await self._run_job(options)
+            if random.random() < 0.1:
+                await self._client.send_change(api.DeleteModel(model))
+
+    async def delete_everything(self):
+        state = self._history.states[-1]
+        for model in state.root.models:
+            await self._client.send_change(api.DeleteModel(model))
+        for dataset in state.datasets:
+            await self._client.send_change(api.DeleteDataset(dataset, None))
 
     async def _race_jobs(self):
         """Submit one job twice at the same time, and cancel it or another job."""
