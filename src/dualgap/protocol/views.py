@@ -93,7 +93,8 @@ def estimate_job_seconds_left(
 ) -> float | None:
     """Return the time until job, or its current candidate, is certified or reaches a limit.
 
-    The rate excludes suspensions, outages and the loading of rows.
+    The rate excludes suspensions, outages and the loading of rows. It also excludes the gaps that
+    exceed their dual bound: those follow the objective, and their rate predicts nothing.
     """
     if job.state != "running" or job.is_validating:
         return None
@@ -103,8 +104,10 @@ def estimate_job_seconds_left(
     for record in records:
         phases = record.phase_seconds
         train_seconds += sum(phases.get(name, 0.0) for name in LEADER_PHASES if name != "assign")
-        if record.version is not None and record.version.gap is not None:
-            best_gap = min(best_gap, record.version.gap)
+        if (version := record.version) is None or version.gap is None:
+            continue
+        if version.gap <= max(version.dual or 0.0, job.target_gap):
+            best_gap = min(best_gap, version.gap)
             gaps.append((train_seconds, best_gap))
     if (seconds := estimate_seconds_left(gaps, job.target_gap)) is None:
         return None

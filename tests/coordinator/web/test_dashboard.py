@@ -335,7 +335,11 @@ def test_the_time_left_extrapolates_the_gap_history(url, running_job):
     rounds, phases = job["round_history"], ("workers", "sum", "step", "fsync", "commit")
     durations = (sum(item["phase_seconds"].get(name, 0) for name in phases) for item in rounds)
     versions = zip(accumulate(durations), (item["version"] for item in rounds), strict=True)
-    gaps = [(seconds, item["gap"]) for seconds, item in versions if item and item["gap"]]
+    gaps = [
+        (seconds, item["gap"])
+        for seconds, item in versions
+        if item and item["gap"] and item["gap"] <= item["dual"]
+    ]
     best_gaps = [
         (seconds, min(gap for time, gap in gaps if time <= seconds)) for seconds, _ in gaps
     ]

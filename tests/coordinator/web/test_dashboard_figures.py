@@ -22,7 +22,7 @@ def create_job(round_times, gaps=(1.0, 0.1, 0.01), options=None, **fields):
     """Return a job with the target 1e-4 that was submitted at time 0. Each round took 2 s."""
     rounds = []
     for number, (seconds, gap) in enumerate(zip(round_times, gaps, strict=True), 1):
-        version = Version("model", 0, "job", number, "", 1e-4, 1.0, 1, seconds, gap, gap, 0.0)
+        version = Version("model", 0, "job", number, "", 1e-4, 1.0, 1, seconds, gap, 2 + gap, 2.0)
         rounds.append(RoundRecord(number, seconds, 0, 1.0, 1, {"workers": 2.0}, {}, (), 0, version))
     options = JobOptions("job", "model", ("rows",), gap=1e-4, **options or {})
     job = Job(options, "", 0.0, 1, None, "running", None, len(rounds), round_times[-1])
