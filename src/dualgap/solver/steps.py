@@ -392,14 +392,15 @@ def _create_signals(
     measures = PassMeasures(*map(math.fsum, zip(*(item.measures for item in reports), strict=True)))
     row_count = sum(report.processed_row_count for report in reports)
     floor = _MIN_SIGNAL_FRACTION * problem.constant_loss
-    row_residual = float(row_sums[ROW_RESIDUAL]) / max(float(row_sums[WEIGHT_SUM]), 1e-300)
+    weight_sum = max(float(row_sums[WEIGHT_SUM]), 1e-300)
+    row_residual = float(row_sums[ROW_RESIDUAL]) / weight_sum
     _, conjugate = choose_dual_scale(problem, summarize_model(problem, state)[1])
     return Signals(
         estimate_residuals(problem, state, max(floor, row_residual)),
         floor + columns.movement / problem.weight_sum,
         floor + measures.row_movement / problem.weight_sum,
         max(0.0, measures.rounding_residual) / problem.weight_sum,
-        _MIN_SIGNAL_FRACTION + measures.row_curvature / (max(1, row_count) * count_passes(problem)),
+        _MIN_SIGNAL_FRACTION + measures.row_curvature / (weight_sum * count_passes(problem)),
         row_count / problem.row_count,
         columns.margin_norm,
         columns.slack_cost / problem.weight_sum if problem.l1 and not conjugate else math.inf,
