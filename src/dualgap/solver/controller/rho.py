@@ -101,14 +101,15 @@ def compute_min_fraction(problem: Problem, rho_scale: float) -> float:
     return is_needed * compute_unit_fraction(problem, rho_scale)
 
 
-def compute_limit_factor(problem: Problem, step_count: int, row_residual: float) -> float:
+def compute_limit_factor(problem: Problem, safeguard: Safeguard, row_residual: float) -> float:
     """Return the factor of the lower limit of hessian_fraction.
 
     That limit reduces F, but raises the errors of v in the frequent features, which grow with the
     rows. The first F is that of duals which were derived from the model.
     """
-    surplus = Tuning(problem).residual_fraction * problem.target_gap / row_residual
-    return 1 / (1 + surplus / _HALVING_SURPLUS) if problem.is_large and step_count > 1 else 1.0
+    surplus = Tuning(problem, safeguard).residual_fraction * problem.target_gap / row_residual
+    is_reduced = problem.is_large and safeguard.step_count > 1
+    return 1 / (1 + surplus / _HALVING_SURPLUS) if is_reduced else 1.0
 
 
 def record_cycle_residual(last_residual: float, step_count: int, signals: Signals) -> float:
@@ -117,13 +118,18 @@ def record_cycle_residual(last_residual: float, step_count: int, signals: Signal
 
 
 def choose_hessian_fraction(
-    problem: Problem, cycle_residual: float, step_count: int, min_error: float, signals: Signals
+    problem: Problem,
+    cycle_residual: float,
+    safeguard: Safeguard,
+    min_error: float,
+    signals: Signals,
 ) -> float:
     """It falls with the error, but rises if F is large while the weights hardly move.
 
     If the workers' rows differ, a peak also causes an error, which must not sustain the next one.
     """
-    tuning, row, phase = Tuning(problem), signals.residuals.row, (step_count - 1) % len(_CYCLE)
+    tuning, step_count = Tuning(problem, safeguard), safeguard.step_count
+    row, phase = signals.residuals.row, (step_count - 1) % len(_CYCLE)
     peak: float = (
         tuning.peak_fraction * (min_error / problem.constant_loss) ** tuning.error_exponent
     )
@@ -174,7 +180,7 @@ def compute_scale_change(
     gain = 1 / (1 + safeguard.step_count / _GAIN_HALF_LIFE)
     if safeguard.has_diverged:
         return gain * _DIVERGENCE_INCREASE
-    tuning = Tuning(problem)
+    tuning = Tuning(problem, safeguard)
     # Rounding suppresses dual steps. Without its term, a coarse quantum would drive rho to 0.
     dual_movement = max(signals.dual_movement, min(signals.rounding_residual, signals.movement))
     imbalance = math.log(dual_movement / signals.movement)

@@ -112,18 +112,22 @@ def update_controller(
     row, feature, _ = signals.residuals
     gap, error = row + feature, row + signals.movement
     omits_rows = signals.processed_fraction < 1
-    safeguard = observe_progress(problem, controller.safeguard, gap, error, row, omits_rows)
+    min_objective, increase = controller.min_objective, 0.0
+    if signals.objective is not None:
+        min_objective = min(min_objective, signals.objective)
+        increase = signals.objective - min_objective
+    is_worse = increase > problem.target_gap and row > signals.last_row_residual
+    safeguard = observe_progress(
+        problem, controller.safeguard, gap, error, row, omits_rows, is_worse
+    )
     cost = max(signals.slack_cost, row / _MAX_HOLD_RESIDUAL_RATIO)
-    tuning = Tuning(problem)
+    tuning = Tuning(problem, safeguard)
     hold_fraction = min(1.0, tuning.slack_fraction * problem.target_gap / cost) ** _HOLD_EXPONENT
     change = rho.compute_scale_change(
         problem, safeguard, signals, hold_fraction, count_passes(problem)
     )
-    min_objective = controller.min_objective
-    if signals.objective is not None:
-        min_objective = min(min_objective, signals.objective)
-        if rho.has_overshot(problem, safeguard, row, signals.objective - min_objective):
-            change = max(0.0, change)
+    if rho.has_overshot(problem, safeguard, row, increase):
+        change = max(0.0, change)
     step = safeguard.step_count
     min_error = min(controller.min_error, error)
     # At a small rho, a wider margin raises the next norm by a multiple, so both would oscillate.
@@ -133,7 +137,9 @@ def update_controller(
     error += signals.movement + signals.dual_movement
     controller = Controller(
         controller.rho_scale * math.exp(change),
-        rho.choose_hessian_fraction(problem, controller.cycle_residual, step, min_error, signals),
+        rho.choose_hessian_fraction(
+            problem, controller.cycle_residual, safeguard, min_error, signals
+        ),
         rho.record_cycle_residual(controller.cycle_residual, step, signals),
         min_error,
         margin_norm,
@@ -146,7 +152,7 @@ def update_controller(
     # An anchor at their mean would give the next pass as large an R as this one had.
     is_first = problem.is_warm and step == 1 and not problem.has_large_values
     overshoot = tuning.warm_overshoot * signals.row_curvature if is_first else 0.0
-    limit = rho.compute_limit_factor(problem, step, row)
+    limit = rho.compute_limit_factor(problem, safeguard, row)
     factors = _Factors(hold_fraction, limit, 1 / (1 + overshoot))
     return _choose_settings(problem, controller, factors, thread_count)
 
@@ -198,12 +204,12 @@ def _choose_anchored_settings(
     quantum: int,
     thread_count: int,
 ) -> Choice:
-    tuning, safeguard = Tuning(problem), controller.safeguard
+    tuning, safeguard = Tuning(problem, controller.safeguard), controller.safeguard
     step, step_fraction = safeguard.step_count, safeguard.step_fraction
     # The fallback has none of the heuristics that these factors multiply.
     enabled = float(step_fraction == 1)
     acceleration = enabled * safeguard.acceleration
-    # The cycle is unstable if the workers' rows differ much, so stalls end it first.
+    # A varying hessian_fraction can sustain an oscillation, so stalls shrink it first.
     hessian_fraction = acceleration**3 * controller.hessian_fraction
     # A large rho would turn the anchor's momentum into a large change of v.
     momentum_fraction = acceleration / (1 + (hessian_fraction / tuning.momentum_limit) ** 2)

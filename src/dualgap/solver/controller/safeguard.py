@@ -13,6 +13,8 @@ from msgspec.structs import replace
 from dualgap.errors import NotCertifiedError
 from dualgap.solver.problem import Problem
 
+# The objectives of this many steps precede the cancellation of the first slopes, and may rise.
+_STARTING_STEP_COUNT = 2
 _MIN_PROGRESS, _ACCELERATION_DECAY = 0.9, 0.7
 # Each fall of the error to this fraction of its value before a stall reverts one decay.
 _RECOVERY_RATIO = 0.25
@@ -37,7 +39,8 @@ class Safeguard(msgspec.Struct, frozen=True):
     gap_step is the step of the gap's last progress, and progress_step that of either value or of
     the last stall. acceleration is 1 until the first stall, and rises again once the error is below
     recovery_error. has_diverged is about the last step. omission_step is the last step whose pass
-    omitted rows.
+    omitted rows. has_oscillated means that a pass has made the model worse without a recent
+    omission.
     """
 
     acceleration: float = 1.0
@@ -49,6 +52,7 @@ class Safeguard(msgspec.Struct, frozen=True):
     has_diverged: bool = False
     recovery_error: float = 0.0
     omission_step: int = 0
+    has_oscillated: bool = False
 
     @property
     def step_fraction(self) -> float:
@@ -64,8 +68,12 @@ def observe_progress(
     error: float,
     row_residual: float,
     omits_rows: bool = False,
+    is_worse: bool = False,
 ) -> Safeguard:
-    """error estimates the distance from the solution, which can fall while the gap is flat."""
+    """error estimates the distance from the solution, which can fall while the gap is flat.
+
+    With is_worse, F has risen, and the objective exceeds an earlier one by the target gap.
+    """
     step, gap = state.step_count + 1, max(gap, error, _MIN_GAP_FRACTION * problem.target_gap)
     if omits_rows:
         state = replace(state, omission_step=step)
@@ -85,11 +93,13 @@ def observe_progress(
     if error < _MIN_PROGRESS * state.error:
         state = replace(state, error=error, progress_step=step)
     timeout = _STALL_TIMEOUT + _STALL_TIMEOUT_FRACTION * step
+    # Without a recent omission the cause is in the rows, and the oscillation would return.
+    is_transient = state.omission_step > max(0, step - timeout)
+    if is_worse and step > _STARTING_STEP_COUNT and not is_transient:
+        state = replace(state, has_oscillated=True)
     if state.has_diverged or step - state.progress_step > timeout:
         acceleration = _ACCELERATION_DECAY * state.acceleration
         state = replace(state, acceleration=acceleration, error=error, progress_step=step)
-        # Without a recent omission the cause is in the rows, and the oscillation would return.
-        is_transient = state.omission_step > max(0, step - timeout)
         state = replace(state, recovery_error=is_transient * recovery_error)
     elif error < state.recovery_error:
         acceleration = min(1.0, state.acceleration / _ACCELERATION_DECAY)

@@ -6,9 +6,11 @@ None can make a certificate false. journal/method.md and newton-step.md record h
 import math
 from dataclasses import dataclass
 
+from dualgap.solver.controller.safeguard import Safeguard
 from dualgap.solver.problem import Problem
 
-# Logistic loss has the cycle if L1 is less than this fraction of its penalty.
+# Logistic loss has the cycle if L1 is less than this fraction of its penalty. A large job has
+# it with any L2, because otherwise hessian_fraction leaves an R that grows with the rows.
 _MAX_CYCLE_L1_FRACTION = 0.2
 
 
@@ -27,7 +29,11 @@ class Constant:
 
 
 class Tuning:
-    """The cycle suits jobs of a few rounds. The others rely on the Newton step from the start."""
+    """The cycle suits jobs of a few rounds. The others rely on the Newton step from the start.
+
+    The cycle assumes that the workers' rows are alike, so it ends with safeguard.has_oscillated.
+    Without safeguard, the constants are those of the job's start.
+    """
 
     # See rho.py. The values of rho are relative.
     rho_exponent = Constant(0.5, 0.53, 0.55)
@@ -84,13 +90,15 @@ class Tuning:
     margin_fraction = Constant(0.2, 0.3, 0.2)
     slack_fraction = Constant(0.48, 0.46, 0.48)
 
-    def __init__(self, problem: Problem) -> None:
+    def __init__(self, problem: Problem, safeguard: Safeguard | None = None) -> None:
         l1 = convert_l1(problem)
         self.is_smooth = problem.loss.is_smooth
+        max_l1_fraction = 1.0 if problem.is_large else _MAX_CYCLE_L1_FRACTION
         self.has_cycle = (
             self.is_smooth
             and not problem.loss.is_quadratic
-            and l1 < _MAX_CYCLE_L1_FRACTION * (l1 + problem.l2)
+            and l1 < max_l1_fraction * (l1 + problem.l2)
+            and not (safeguard and safeguard.has_oscillated)
         )
 
 

@@ -64,20 +64,21 @@ class NewtonSolver:
     """
 
     def __init__(self, problem: Problem) -> None:
-        self._problem, self._tuning = problem, Tuning(problem)
+        self._problem = problem
         self._hessian: Hessian | None = None
         self._last_direction: Floats | None = None
-        self._damping_factor, self._delay = 1.0, self._tuning.newton_delay
-        if problem.is_large:  # Beside its passes the sample is cheap.
-            self._delay = min(1, self._delay)
+        self._damping_factor = 1.0
 
     def is_active(self, safeguard: Safeguard) -> bool:
         """Tell whether the SOLVE step after safeguard has a Newton step.
 
         The proof of the fallback covers only the anchor step.
         """
+        delay = Tuning(self._problem, safeguard).newton_delay
+        if self._problem.is_large:  # Beside its passes the sample is cheap.
+            delay = min(1, delay)
         is_accelerated = self._problem.method == "anchored" and safeguard.step_fraction == 1
-        return is_accelerated and safeguard.step_count >= self._delay
+        return is_accelerated and safeguard.step_count >= delay
 
     def plan_sample(self, safeguard: Safeguard) -> float:
         """Return StepParameters.sample_fraction of that step."""
@@ -94,7 +95,8 @@ class NewtonSolver:
         updated: DenseState,
     ) -> WeightShift | None:
         """safeguard includes the step, and updated is the result of block.add_reports."""
-        columns, tuning = _merge_columns(step, frequent_columns, block, updated), self._tuning
+        columns = _merge_columns(step, frequent_columns, block, updated)
+        tuning = Tuning(self._problem, safeguard)
         if samples := [report.row_sample for report in reports if report.row_sample]:
             self._hessian = estimate_hessian(self._problem, samples, columns.scales)
         # Without error feedback, v has the uncancelled slopes of absent workers.

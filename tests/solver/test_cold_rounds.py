@@ -1,0 +1,48 @@
+"""Cold jobs whose rows contradict an assumption of the controller's first settings."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from benchmarks.simulation import create_job
+from dualgap.model.objective import Objective
+from dualgap.solver.problem import Problem
+from tests.solver.hourly_logs import generate_hour
+
+pytestmark = pytest.mark.slow
+
+
+def create_log_job(hours, worker_count, loss="logistic", l1=0.0, l2=0.0, **options):
+    """The penalties are relative to the mean row weight."""
+    row_count = sum(rows.row_count for rows in hours)
+    objective = Objective(loss, l1 / row_count, l2 / row_count, True)
+    return create_job(hours, objective, worker_count, **options)
+
+
+def test_large_elastic_net_has_an_early_dual_bound(monkeypatch):
+    monkeypatch.setattr(Problem, "is_large", True)
+    job = create_log_job([generate_hour(hour, 40_000) for hour in range(24)], 8, l1=1, l2=1)
+    records = list(job.run_rounds(7))
+    assert records[4].gap < 0.1 * records[4].bounds.primal
+    assert records[-1].is_certified
+
+
+def test_cycle_ends_if_each_worker_has_one_hour():
+    hours = [generate_hour(hour, 1000) for hour in range(168)]
+    job = create_log_job(hours, len(hours), l2=10, block_row_count=1000)
+    records = list(job.run_rounds(50))
+    constant_objective, *objectives = (record.bounds.primal for record in records[1:])
+    assert records[-1].is_certified
+    assert max(objectives) < constant_objective
+
+
+@pytest.mark.parametrize("loss", ["logistic", "squared"])
+def test_unit_of_the_row_weights_does_not_steer_rho(loss):
+    changes = []
+    for weight in 2.0**-8, 2.0**8:
+        rows = dataclasses.replace(generate_hour(0, 50_000), weights=np.full(50_000, weight))
+        job = create_log_job([rows], 4, loss, l2=1, target_gap=1e-9)
+        scales = [job.head.state.proximal.rho_scale for _ in job.run_rounds(8)]
+        changes.append(scales[-1] / scales[0])
+    assert changes[0] == pytest.approx(changes[1], rel=0.2)
