@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.membership.heartbeats import NodeIdentity
@@ -65,6 +65,7 @@ async def run_hedged_operations(
     first_workers: Sequence[Worker] = (),
     is_suspended: Callable[[], bool] = lambda: False,
     failure_times: dict[str, float] | None = None,
+    early_replies: Mapping[int, Reply] | None = None,
 ) -> list[Reply]:
     """Run each of requests on any worker, with one at a time on each.
 
@@ -76,6 +77,7 @@ async def run_hedged_operations(
 
     failure_times, which it updates, has the time at which each worker last failed or lost a race.
     For AVOIDANCE_SECONDS, such a worker gets a request's first copy only if no other could.
+    The caller may end an unfinished request at any time, by adding its index to early_replies.
     """
     # Neighbours in the list, such as the workers of one rack, often fail together.
     first_ids = {worker.node_id for worker in first_workers}
@@ -112,6 +114,11 @@ async def run_hedged_operations(
     with TaskSet() as tasks:
         calls: CompletionQueue[Reply] = CompletionQueue(tasks)
         while copies:
+            for index, reply in (early_replies or {}).items():
+                replies.setdefault(index, reply)
+                for other_task, (other_worker, _) in copies.pop(index, {}).items():
+                    other_task.cancel()
+                    idle.append(other_worker)
             if not is_suspended():
                 for index in sorted(copies, key=lambda index: len(copies[index])):
                     start_copies(index)

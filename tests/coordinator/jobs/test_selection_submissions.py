@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from dualgap.coordinator.state.references import list_references
+from dualgap.operations.selection_tasks import SelectionTasks
 from dualgap.protocol import api
 from dualgap.protocol.records import BlockList, JobOptions
 from dualgap.rows.row_filter import ConditionList
@@ -20,8 +21,11 @@ from dualgap.storage.records import encode_record
 from dualgap.training.manifest import Manifest, Plan
 from tests.coordinator.support import create_simulation, run_steps
 from tests.simulation import datasets
+from tests.simulation.datasets import LOG_HOURS
 from tests.simulation.history import History
+from tests.simulation.replicas import get_index_entries
 from tests.simulation.runner import wait_until
+from tests.simulation.scenario import EAGER_COLLECTION
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 COLUMNS = ExtraColumns(attributes=("market",))
@@ -103,3 +107,30 @@ def test_block_list_has_the_values_of_a_condition_at_most_once(simulation, block
         assert unused_value.encode() in get_record(digest, ConditionList).conditions[0].values
 
     run_steps(simulation, count_copies)
+
+
+def test_selection_is_submitted_if_a_partition_is_collected_during_its_scan(monkeypatch):
+    """With an absent server, a worker cannot tell that the partition's blobs are deleted."""
+    simulation, client, servers = create_simulation(server_count=4, constants=EAGER_COLLECTION)
+    workload, history = simulation._workload, simulation.history
+    identities, select_partitions = tuple(LOG_HOURS)[:3], SelectionTasks.select_partitions
+    block_list, requests = datasets.encode_partition(identities[0]).partition.block_list, []
+
+    async def select_after_collection(tasks, request):
+        requests.append(request)
+        await wait_until(
+            lambda: all(block_list not in get_index_entries(item) for item in servers[1:])
+        )
+        return await select_partitions(tasks, request)
+
+    async def submit_job():
+        await workload._import_window("logs", LOG_HOURS, identities)
+        servers[0].begin_outage(loses_power=True)
+        submission = asyncio.create_task(submit_selection(simulation, ("de",)))
+        await wait_until(lambda: requests)
+        await client.send_change(api.DeleteDataset("logs", identities[:1]))
+        await asyncio.wait_for(submission, 30)
+        await wait_until(lambda: history.states[-1].find_version("model", "certified"))
+
+    monkeypatch.setattr(SelectionTasks, "select_partitions", select_after_collection)
+    run_steps(simulation, submit_job)

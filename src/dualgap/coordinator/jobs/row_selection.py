@@ -225,7 +225,8 @@ class RowSelector:
         if missing:
             is_incremental = len(missing) <= MAX_INCREMENTAL_FRACTION * len(sources)
             priority = None if is_incremental else options.priority
-            queue = self._scans.setdefault((*keys, priority), ScanQueue(self._term, priority))
+            queue = ScanQueue(self._term, tuple(keys), priority)
+            queue = self._scans.setdefault((*keys, priority), queue)
             try:
                 results = await self._write_rows(queue, missing, pending)
             except UnavailableError:  # The client may repeat its request for an unlimited time.
@@ -233,6 +234,8 @@ class RowSelector:
                 raise
             pending.written |= results
             known.update(results.items())
+            if len(results) < len(missing):  # The next request has the current datasets.
+                raise self._create_pending_error(options)
 
         def get_partition(key: Digest) -> Partition:
             """The key covers only the rows, so all other fields are those of the current import."""
@@ -261,7 +264,8 @@ class RowSelector:
         empty_list = await self._term.blobs.put_record(
             BlockList(()), write_sequence, RECORD_TIMEOUT
         )
-        results = dict.fromkeys(sources, SelectedRows(empty_list, merge_summaries([]), ()))
+        empty_rows = SelectedRows(empty_list, merge_summaries([]), ())
+        results = {key: empty_rows for key in sources if key not in scanned}
         return results | (await queue.select_rows(scanned, write_sequence) if scanned else {})
 
     def _create_pending_error(self, options: JobOptions) -> RequestPendingError:

@@ -1,8 +1,10 @@
 """Runs the filters of all waiting selections in one scan of their partitions on the workers."""
 
 import asyncio
+import contextlib
 import logging
 import math
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
@@ -11,13 +13,14 @@ import numpy as np
 
 from dualgap.checkpoints.committed_state import read_block_lists
 from dualgap.coordinator.state.term import Term
-from dualgap.errors import UnavailableError
+from dualgap.errors import LostRecordError, UnavailableError
 from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.operations.selection_tasks import PartitionFilters, SelectedRows, SelectPartitions
 from dualgap.operations.worker_calls import create_operation_id, run_hedged_operations
 from dualgap.protocol.records import Partition
 from dualgap.rows.row_filter import RowFilter
 from dualgap.runtime.concurrency import get_loop_time, run_blocking
+from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.holders import HolderIndex
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import compute_block_key
@@ -26,7 +29,7 @@ logger = logging.getLogger(__name__)
 
 REQUESTS_PER_WORKER = 4
 MIN_HEDGE_SECONDS, HEDGE_SECONDS_PER_ROW = 5.0, 5e-7
-RETRY_TIMEOUT = 1.0
+RETRY_TIMEOUT, DELETION_CHECK_SECONDS = 1.0, 1.0
 # A scan waits for further selections for a fraction of its duration, by the rows of one worker.
 LINGER_SECONDS_PER_ROW, MAX_LINGER_SECONDS = 3e-8, 5.0
 
@@ -47,17 +50,23 @@ class _Selection:
 
 
 class ScanQueue:
-    """Runs one scan at a time. Jobs with a higher priority than its own, if any, suspend it."""
+    """Runs one scan at a time. Jobs with a higher priority than its own, if any, suspend it.
 
-    def __init__(self, term: Term, priority: int | None) -> None:
-        self._term, self._priority = term, priority
+    A scan retains no rows, so it abandons the requests with a partition that has left datasets.
+    """
+
+    def __init__(self, term: Term, datasets: Sequence[str], priority: int | None) -> None:
+        self._term, self._datasets, self._priority = term, datasets, priority
         self._waiting: list[_Selection] = []
         self._lock = asyncio.Lock()
 
     async def select_rows(
         self, sources: Sources, write_sequence: int
     ) -> dict[Digest, SelectedRows]:
-        """All callers lease the same write_sequence. The next one repeats a failed scan."""
+        """All callers lease the same write_sequence. The next one repeats a failed scan.
+
+        The result omits some of sources if a partition was deleted meanwhile.
+        """
         self._waiting.append(selection := _Selection(sources))
         try:
             async with self._lock:
@@ -68,7 +77,7 @@ class ScanQueue:
         finally:
             self._waiting.remove(selection)
         assert selection.results is not None
-        return {key: selection.results[key] for key in sources}
+        return {key: selection.results[key] for key in sources if key in selection.results}
 
     def _compute_linger_seconds(self, sources: Sources) -> float:
         row_count = sum(partition.summary.row_count for partition, _ in sources.values())
@@ -81,26 +90,49 @@ class ScanQueue:
 
     async def _scan_partitions(self, selections: Sequence[_Selection], write_sequence: int) -> None:
         start_time, filters = get_loop_time(), dict[Partition, dict[Digest, RowFilter]]()
+        stored = await self._read_stored_block_lists()
         for selection in selections:
             for key, (partition, row_filter) in selection.sources.items():
-                filters.setdefault(partition, {})[key] = row_filter
+                if partition.block_list in stored:
+                    filters.setdefault(partition, {})[key] = row_filter
             await asyncio.sleep(0)
-        replies = await self._run_requests(filters, write_sequence)
-        results = dict(zip(chain(*filters.values()), chain(*replies), strict=True))
+        results = await self._run_requests(filters, write_sequence) if filters else {}
         for selection in selections:
             selection.results = results
         counts, seconds = (len(selections), len(filters)), get_loop_time() - start_time
         logger.info("rows_selected selections=%d partitions=%d seconds=%.3f", *counts, seconds)
 
+    async def _read_stored_block_lists(self) -> set[Digest]:
+        root = self._term.writer.root
+        names = (name for name in self._datasets if name in root.datasets)
+        datasets = [await self._term.reader.read_dataset(root, name) for name in names]
+        return {partition.block_list for item in datasets for partition in item.partitions}
+
+    async def _abandon_requests(
+        self, requests: Sequence[SelectPartitions], replies: dict[int, list[SelectedRows]]
+    ) -> None:
+        """While a server is absent, a read of collected rows would only end with its timeout."""
+        checked = None
+        while True:
+            await asyncio.sleep(DELETION_CHECK_SECONDS)
+            digests = [self._term.writer.root.datasets.get(name) for name in self._datasets]
+            with contextlib.suppress(UnavailableError, LostRecordError):
+                if digests != checked:
+                    stored, checked = await self._read_stored_block_lists(), digests
+                    for index, request in enumerate(requests):
+                        if any(item.block_list not in stored for item in request.partitions):
+                            replies[index] = []
+
     async def _run_requests(
         self, filters: Mapping[Partition, Mapping[Digest, RowFilter]], write_sequence: int
-    ) -> list[list[SelectedRows]]:
+    ) -> dict[Digest, SelectedRows]:
         blobs, workers = self._term.blobs, require_scan_workers(self._term)
         holders = await run_blocking(HolderIndex, list(self._term.list_cached_keys().values()))
         block_lists = await read_block_lists(blobs, list(filters))
         row_count = sum(partition.summary.row_count for partition in filters)
         request_size = math.ceil(row_count / (REQUESTS_PER_WORKER * len(workers)))
         groups, offset = dict[int, list[PartitionFilters]](), 0
+        selection_keys = defaultdict[int, list[Digest]](list)
         for (partition, row_filters), block_list in zip(filters.items(), block_lists, strict=True):
             identity, blocks = partition.identity, enumerate(block_list.blocks)
             keys = np.array([compute_block_key(identity, *item) for item in blocks], np.uint64)
@@ -109,6 +141,7 @@ class ScanQueue:
                 identity, partition.block_list, tuple(row_filters.values()), indices
             )
             groups.setdefault(offset // request_size, []).append(source)
+            selection_keys[offset // request_size] += row_filters
             offset += partition.summary.row_count
             await asyncio.sleep(0)
         addresses = tuple(worker.address for worker in workers)
@@ -117,12 +150,18 @@ class ScanQueue:
             for group in groups.values()
         ]
         hedge_delay = MIN_HEDGE_SECONDS + HEDGE_SECONDS_PER_ROW * row_count / len(requests)
-        return await run_hedged_operations(
-            blobs.network,
-            workers,
-            requests,
-            hedge_delay,
-            RETRY_TIMEOUT,
-            is_suspended=self._is_suspended,
-            failure_times=self._term.scan_failure_times,
-        )
+        early_replies: dict[int, list[SelectedRows]] = {}
+        with TaskSet() as tasks:
+            tasks.start_task(self._abandon_requests(requests, early_replies))
+            replies = await run_hedged_operations(
+                blobs.network,
+                workers,
+                requests,
+                hedge_delay,
+                RETRY_TIMEOUT,
+                is_suspended=self._is_suspended,
+                failure_times=self._term.scan_failure_times,
+                early_replies=early_replies,
+            )
+        pairs = zip(selection_keys.values(), replies, strict=True)
+        return dict(chain(*(zip(group, rows, strict=True) for group, rows in pairs if rows)))
