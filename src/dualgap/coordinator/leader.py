@@ -16,6 +16,7 @@ from dualgap.coordinator.maintenance.file_workers import FileWorkers
 from dualgap.coordinator.maintenance.garbage_collector import GarbageCollector
 from dualgap.coordinator.maintenance.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
+from dualgap.coordinator.maintenance.model_archive import archive_models
 from dualgap.coordinator.maintenance.snapshot_leases import SnapshotLeases
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.state.term import TICK_SECONDS, Term
@@ -154,7 +155,8 @@ class Leader:
             case snapshots.TakeSnapshot():
                 return await self._snapshots.take_snapshot(request.lease_id)
             case snapshots.CheckRestore():
-                return snapshots.check_restore(writer.root, request.source)
+                root = await self._term.reader.include_archived_models(writer.root)
+                return snapshots.check_restore(root, request.source)
             case api.DeleteModel() | api.DeleteDataset():
                 self._removal_deadline = get_loop_time() + LOST_RECORD_REMOVAL_SECONDS
             case api.AddPartitions():
@@ -228,6 +230,7 @@ class Leader:
             with contextlib.suppress(UnavailableError):
                 await self._term.registry.expire_lost_servers()  # Archiving may depend on it.
                 await self._operations.run_exclusively(self._operations.archive_jobs)
+                await self._operations.run_exclusively(lambda: archive_models(self._term))
                 if self._membership.drained_nodes:  # A later leader may have ended the drain.
                     await self._term.confirm_leadership()
                 await self._term.registry.expire_nodes(
