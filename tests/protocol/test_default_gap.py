@@ -42,6 +42,16 @@ def test_default_gap_follows_the_variance_of_the_labels(labels, expected_gap):
     assert plan_gap(labels, loss="squared", gap=0.25) == 0.25
 
 
+@pytest.mark.parametrize(("weight", "is_raised"), [(2.0**-10, False), (2.0**-40, True)])
+def test_default_gap_covers_labels_whose_duals_are_below_their_grid(weight, is_raised):
+    labels = np.arange(1000) < 20
+    weights = np.where(labels, weight, 1.0)
+    mean = np.average(labels, weights=weights)
+    gap, constant_loss = plan_gap(labels, weights=weights, loss="squared"), mean * (1 - mean) / 2
+    ratio = gap / constant_loss
+    assert 1 < ratio <= 10 if is_raised else ratio == pytest.approx(1e-3)
+
+
 @pytest.mark.parametrize("rate", [0.001, 0.03])
 def test_default_gap_follows_the_entropy_of_rare_clicks(rate):
     entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
