@@ -40,3 +40,11 @@ def stream_blocks(blocks, keys, requests):
         source = Source(range(address, address + offset), requests)
         for key in keys:
             blocks[key].source = source
+
+
+def scale_window_sizes(blocks):
+    """Return the constants of windows.py for which the largest source is a full cache file."""
+    size = max((len(block.source.addresses) for block in blocks if block.source), default=0)
+    factor = size * windows.WINDOW_SOURCE_COUNT / windows.WINDOW_BYTE_COUNT or 1
+    names = "WINDOW_BYTE_COUNT", "MIN_EXTENT_BYTE_COUNT"
+    return {name: int(factor * getattr(windows, name)) for name in names}

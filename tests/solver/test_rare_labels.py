@@ -11,6 +11,7 @@ from benchmarks.simulation import count_rounds, create_job
 from dualgap.model.objective import resolve_objective
 from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
 from dualgap.rows.matrices import create_rows
+from dualgap.rows.summary import summarize_rows
 from dualgap.solver.certificate.bounds import estimate_rounding_error
 from tests.known_issues import KnownIssueError, mark_known_issue
 
@@ -50,7 +51,9 @@ def create_default_job(partitions, worker_count, loss, l1=None, l2=None, previou
     objective = resolve_objective(loss, l1, l2, True, weight_sum)
     problem = create_job(partitions, objective, 1, target_gap=NOMINAL_GAP).problem
     constant_loss = problem.constant_loss_with_offsets
-    gap = compute_default_gap(constant_loss, estimate_rounding_error(problem, constant_loss))
+    summaries = map(summarize_rows, partitions.values())
+    error = estimate_rounding_error(problem, constant_loss, summaries)
+    gap = compute_default_gap(constant_loss, error)
     return create_job(partitions, objective, worker_count, target_gap=gap, previous=previous)
 
 
@@ -65,9 +68,7 @@ def test_l1_certifies_on_rare_clicks(is_weighted):
             raise KnownIssueError(f"the job with {seed=} did not certify within 100 rounds")
 
 
-@pytest.mark.parametrize(
-    "penalty", ["l2", pytest.param("l1", marks=mark_known_issue("slow-warm-l1-refresh"))]
-)
+@pytest.mark.parametrize("penalty", ["l2", "l1"])
 def test_refresh_after_a_flash_sale_takes_no_longer_than_a_cold_job(penalty):
     create_hourly_job = partial(create_default_job, worker_count=1, loss="logistic")
     options = {penalty: "3/n"}
@@ -80,20 +81,18 @@ def test_refresh_after_a_flash_sale_takes_no_longer_than_a_cold_job(penalty):
         cold_count = count_rounds(create_hourly_job(hours, **options), 2000)
         max_count = int(1.2 * cold_count + 2)
         warm_job = create_hourly_job(hours, previous=previous, **options)
-        if count_rounds(warm_job, max_count) > max_count:
-            raise KnownIssueError(f"the warm start with {seed=} exceeded {max_count=} rounds")
+        assert count_rounds(warm_job, max_count) <= max_count, seed
 
 
-@pytest.mark.parametrize(
-    "quiet_hours",
-    [12, pytest.param(40, marks=mark_known_issue("squared-loss-with-decayed-labels"))],
-)
-def test_squared_loss_certifies_if_all_nonzero_labels_are_old(quiet_hours):
+@pytest.mark.parametrize("is_partitioned", [False, True])
+@pytest.mark.parametrize("quiet_hours", [12, 28, 40, 100])
+def test_squared_loss_certifies_if_all_nonzero_labels_are_old(quiet_hours, is_partitioned):
     """The weights are those of a half-life of one hour."""
     generator, row_count = np.random.default_rng(0), 5000
     ages = generator.integers(168, size=row_count)
     has_revenue = (generator.random(row_count) < 0.02) & (ages >= quiet_hours)
     labels = has_revenue * generator.lognormal(1, 1, row_count)
-    rows = create_rows(generate_fields(generator, row_count), labels, 0.5**ages)
-    if count_rounds(create_default_job({0: rows}, 2, "squared"), 40) > 40:
-        raise KnownIssueError("the job did not certify within 40 rounds")
+    columns = generate_fields(generator, row_count), labels, 0.5**ages
+    keys = ages * is_partitioned
+    partitions = {key: create_rows(*(item[keys == key] for item in columns)) for key in {*keys}}
+    assert count_rounds(create_default_job(partitions, 2, "squared"), 40) <= 40

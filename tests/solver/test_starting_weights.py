@@ -19,18 +19,29 @@ def trained_window():
     return job, window, added
 
 
-def is_reset(previous, window, added):
+def start_refresh(previous, window, added):
     partitions = dict(enumerate([*window, added]))
     job = create_case_job(CASE, partitions, WORKER_COUNT, block_row_count=1, previous=previous)
     job.run_round()
     assert job.problem.keeps_sums
-    return job.head.step.resets_weights
+    return job
 
 
 def test_weights_are_kept_if_the_new_rows_have_more_positives(trained_window):
     previous, window, added = trained_window
     positives = [slice_rows(added, row, row + 1) for row in np.flatnonzero(added.labels)]
-    assert not is_reset(previous, window, concatenate_rows([added, *positives * 2]))
+    job = start_refresh(previous, window, concatenate_rows([added, *positives * 2]))
+    assert not job.head.step.resets_weights
+
+
+def test_starting_step_is_short_in_the_features_of_a_frequent_click(trained_window):
+    previous, window, added = trained_window
+    row = np.flatnonzero(added.labels)[0]
+    clicks = [slice_rows(added, row, row + 1)] * 100
+    job = start_refresh(previous, window, concatenate_rows([added, *clicks]))
+    old_weights, _ = previous.get_model(previous.head)
+    changes = job.get_model()[0][: len(old_weights)] - old_weights
+    assert abs(changes).max() == pytest.approx(1, abs=0.1)
 
 
 def test_weights_are_discarded_if_the_constant_model_is_far_better(trained_window):
@@ -40,4 +51,7 @@ def test_weights_are_discarded_if_the_constant_model_is_far_better(trained_windo
     margins = convert_to_csr(rows, len(weights)) @ weights
     selected = np.argsort(np.where(rows.labels, np.inf, -margins))[:200]
     added = concatenate_rows([slice_rows(rows, row, row + 1) for row in selected])
-    assert is_reset(previous, window, added)
+    job = start_refresh(previous, window, added)
+    assert job.head.step.resets_weights
+    first, peak = (job.run_round().parameters.proximal.hessian_fraction for _ in range(2))
+    assert peak > first  # As in a cold job.

@@ -11,17 +11,14 @@ from dualgap.solver.local import windows
 from dualgap.solver.local.block_table import TILE_MASK, TILE_SHIFT, list_tiles
 from dualgap.synthetic.generator import GeneratorSettings
 from tests.solver.hourly_logs import create_hourly_job, generate_hour
-from tests.solver.streamed_blocks import stream_blocks
+from tests.solver.streamed_blocks import scale_window_sizes, stream_blocks
 
 MAX_MAPPED_COUNT = windows.MAPPED_WINDOW_COUNT * windows.WINDOW_SOURCE_COUNT
 
 
 def scale_windows(monkeypatch, blocks):
-    """The largest source has the role of a full cache file."""
-    size = max(len(block.source.addresses) for block in blocks if block.source)
-    factor = size * windows.WINDOW_SOURCE_COUNT / windows.WINDOW_BYTE_COUNT
-    for name in "WINDOW_BYTE_COUNT", "MIN_EXTENT_BYTE_COUNT":
-        monkeypatch.setattr(windows, name, int(factor * getattr(windows, name)))
+    for name, value in scale_window_sizes(blocks).items():
+        monkeypatch.setattr(windows, name, value)
 
 
 def create_blocks(requests):

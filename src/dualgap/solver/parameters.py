@@ -204,6 +204,8 @@ class ShardReduction(NamedTuple):
 
     The first four are of 1, S_j, H_j / rho_j at rho_scale = 1, and sqrt(H_j) * |z_j|. movement is
     that of rho_j * (change of z_j)^2, and slack_cost that of (l1_j - |v_j|) * |z_j| where positive.
+    After a warm start's statistics, movement is that of a step with rho_j = H_j, which estimates
+    the error of the starting weights.
     """
 
     column_count: float = 0.0
@@ -273,6 +275,7 @@ class ShardStep(msgspec.Struct, frozen=True):
 
     With start_hessian_fraction, the step that completes the statistics also takes a diagonal Newton
     step in the sparse columns, with rho_j = start_hessian_fraction * H_j. Its result is the anchor.
+    Unless max_start_change is 0, it limits each change of a weight times sqrt(M_j).
 
     anchor_resolution is that of compute_anchor_spacings. It is 0 only in the steps of releases
     before 0.4.0, whose anchors have no grid.
@@ -289,6 +292,7 @@ class ShardStep(msgspec.Struct, frozen=True):
     shift: WeightShift | None = None
     start_hessian_fraction: float = 0.0
     anchor_resolution: float = 0.0
+    max_start_change: float = 0.0
 
 
 class ColumnSummary(NamedTuple):

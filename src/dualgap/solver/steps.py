@@ -82,6 +82,8 @@ _MIN_REPAIR_PROGRESS = 0.1
 _REPAIR_INTERVAL_RATIO = 10
 # Starting weights whose loss on the new rows exceeds this multiple of a constant's are discarded.
 _MAX_STARTING_LOSS_RATIO = 1.5
+# The curvature of logistic loss can rise by a factor of e if a margin changes by this much.
+_MAX_START_CHANGE = 1.0
 # Keeps the signals positive, relative to their typical size.
 _MIN_SIGNAL_FRACTION = 1e-30
 
@@ -294,7 +296,10 @@ def decide_step(
         step = replace(step, resets_weights=problem.is_warm and bool(row_sums[LOSS_SUM] > max_loss))
         is_warm = problem.is_warm and not step.resets_weights
         if is_warm and problem.objective.has_probabilities and not problem.l1:
-            step = replace(step, start_hessian_fraction=choose_start_fraction(thread_count))
+            fraction = choose_start_fraction(thread_count)
+            step = replace(
+                step, start_hessian_fraction=fraction, max_start_change=_MAX_START_CHANGE
+            )
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
         state = replace(state, frequent_features=select_frequent_features(frequent))
     elif state.kind == StepKind.SOLVE:

@@ -20,6 +20,8 @@ _WARM_FRACTION, _LOW_FRACTION_RATIO = 0.04, 2.0
 _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
 # With more threads, the first rho_scale of a cold start grows more slowly.
 _MAX_COLD_THREAD_COUNT = 20
+# Tuning.warm_rho applies up to this ratio of the starting weights' error to the target gap.
+_NEAR_GAP_RATIO = 10.0
 # The cycle of hessian_fraction, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
 _MAX_PEAK = 2.5
@@ -56,7 +58,11 @@ def choose_first_scale(
     problem: Problem, columns: ShardReduction, thread_count: int, is_warm: bool
 ) -> float:
     """Return a mean of the scale at which the rows' steps have a curvature of 1, and of that at
-    which rho_j equals the penalty."""
+    which rho_j equals the penalty.
+
+    A warm start near the solution skips the rounds in which a cold job lowers it. Further away, so
+    small a rho would make the weights noisy.
+    """
     tuning = Tuning(problem)
     power = 1 - tuning.rho_exponent
     dense_sum = max(1, problem.dense_count) * (problem.curvature * problem.weight_sum) ** power
@@ -66,7 +72,11 @@ def choose_first_scale(
     reduction = math.pow(
         min(1.0, _MAX_COLD_THREAD_COUNT / thread_count), tuning.cold_thread_exponent
     )
-    return scale * (tuning.warm_rho if is_warm else tuning.cold_rho * reduction)
+    cold_rho = tuning.cold_rho * reduction
+    if not is_warm:
+        return scale * cold_rho
+    distance = columns.movement / (_NEAR_GAP_RATIO * problem.target_gap * problem.weight_sum)
+    return scale * max(tuning.warm_rho, min(cold_rho, tuning.warm_rho * distance))
 
 
 def choose_first_fraction(problem: Problem, is_warm: bool) -> float:

@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from dualgap.solver.controller import rho
 from dualgap.solver.controller.precision import (
@@ -42,7 +43,8 @@ _STALL_DAMPING = 2.0
 class Controller(msgspec.Struct, frozen=True):
     """min_error is the smallest sum so far of F and the movement of the weights.
 
-    cycle_residual is F at the start of the present cycle.
+    cycle_residual is F at the start of the present cycle. With has_reset_weights, a warm start has
+    discarded its weights, and has the settings of a cold start.
     """
 
     rho_scale: float = 1.0
@@ -54,6 +56,7 @@ class Controller(msgspec.Struct, frozen=True):
     precision: Precision = Precision()
     safeguard: Safeguard = Safeguard()
     min_objective: float = math.inf
+    has_reset_weights: bool = False
 
 
 class Choice(NamedTuple):
@@ -100,6 +103,7 @@ def start_controller(
         rho.choose_first_fraction(problem, is_warm),
         margin_norm=columns.margin_norm,
         precision=create_precision(problem, columns.square_sum, columns.column_count),
+        has_reset_weights=problem.is_warm and not is_warm,
     )
     # With large values, a few rows dominate F, and their overshoot would cost rounds.
     factors = _Factors(has_warm_settings=is_warm and not problem.has_large_values)
@@ -109,6 +113,8 @@ def start_controller(
 def update_controller(
     problem: Problem, controller: Controller, signals: Signals, thread_count: int
 ) -> Choice:
+    if controller.has_reset_weights:
+        problem = replace(problem, is_warm=False)
     row, feature, _ = signals.residuals
     gap, error = row + feature, row + signals.movement
     omits_rows = signals.processed_fraction < 1
@@ -147,6 +153,7 @@ def update_controller(
         refine_precision(problem, controller.precision, gap, error, signals.rounding_residual),
         safeguard,
         min_objective,
+        controller.has_reset_weights,
     )
     # The curvature shortens the rows' steps, so local models overshoot until the slopes cancel.
     # An anchor at their mean would give the next pass as large an R as this one had.

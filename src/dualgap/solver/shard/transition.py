@@ -63,6 +63,9 @@ class ShardTransition:
         solution, reduction = self._solve_columns((self._proximal, absent_fraction, pending))
         if self._base.summary is None:
             layout = self._sums.problem.layout
+            if self._sums.problem.is_warm:
+                _, sums = self._take_diagonal_step(self._proximal, 1.0)
+                reduction = reduction._replace(movement=ShardReduction(*sums.tolist()).movement)
             return ShardSums(reduction, offer_columns(layout, self._base.index, self._columns))
         ranks, _ = self._find_ranks(frequent_features)
         values = np.array([solution[ranks], self._inputs.aggregate[ranks]])
@@ -127,10 +130,19 @@ class ShardTransition:
     def _choose_starting_weights(self, step: ShardStep, proximal: ProximalParameters) -> Floats:
         if step.resets_weights or not step.start_hessian_fraction:
             return self._weights * (not step.resets_weights)
-        newton = proximal._replace(rho_scale=0.0, hessian_fraction=step.start_hessian_fraction)
-        slopes = ColumnValues(np.zeros(0, np.int64), np.zeros(0))
-        solution, _ = solve_shard(self._inputs, newton, 0.0, slopes, False)
+        solution, _ = self._take_diagonal_step(proximal, step.start_hessian_fraction)
+        if step.max_start_change:
+            limits = step.max_start_change / np.sqrt(self._columns.scales[1], dtype=np.float64)
+            solution = solution.clip(self._weights - limits, self._weights + limits)
         return quantize_weights(proximal, self._columns.scales, solution)[1]
+
+    def _take_diagonal_step(
+        self, proximal: ProximalParameters, hessian_fraction: float
+    ) -> tuple[Floats, Floats]:
+        """Return the result of solve_shard for a Newton step from the starting weights."""
+        newton = proximal._replace(rho_scale=0.0, hessian_fraction=hessian_fraction)
+        slopes = ColumnValues(np.zeros(0, np.int64), np.zeros(0))
+        return solve_shard(self._inputs, newton, 0.0, slopes, False)
 
     def _find_ranks(self, content: bytes) -> tuple[Integers, Flags]:
         """Return the ranks of this shard's among the encoded features, and which ones those are."""
