@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk, FileDisk
-from dualgap.storage.file_maps import map_descriptor
+from dualgap.storage.file_maps import has_max_map_count, map_descriptor
 
 MIN_MAPPED_SIZE = 64 << 10
 _PREFIX_SIZE = 4  # The length of the index.
@@ -43,8 +43,9 @@ class CacheDisk(FileDisk):
         return super().get_free_byte_count()
 
     def map_file(self, name: str) -> NDArray[np.uint8]:
+        """Return a copy if the file is not worth a map. Copies can share a temporary file."""
         with (self._directory / name).open("rb", buffering=0) as file:
-            if os.fstat(file.fileno()).st_size < MIN_MAPPED_SIZE:
+            if os.fstat(file.fileno()).st_size < MIN_MAPPED_SIZE or has_max_map_count():
                 return np.frombuffer(file.read(), np.uint8)
             return map_descriptor(file.fileno())
 

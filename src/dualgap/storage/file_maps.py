@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 
 from dualgap.storage.digests import Buffer
 
-# Linux allows a process 65,530 maps by default.
-MAX_MAP_COUNT = 30_000
+# Linux allows a process 65,530 maps by default. Only temporary files get the spare ones.
+MAX_MAP_COUNT, SPARE_MAP_COUNT = 30_000, 30_000
 # Linux reads at most the device's readahead size for one MADV_WILLNEED.
 PREFETCH_BYTE_COUNT = 128 << 10
 _MAP_FIXED, _MAP_FAILED, _MADV_PAGEOUT, _SA_SIGINFO = 0x10, 2**64 - 1, 21, 4
@@ -35,8 +35,8 @@ class FileMap:
     """It is unmapped with the last reference. A failed read turns all its bytes into zeros."""
 
     def __init__(self, descriptor: int) -> None:
-        if len(_map_sizes) >= MAX_MAP_COUNT:
-            raise OSError(f"the process has {MAX_MAP_COUNT} mapped files")
+        if len(_map_sizes) >= MAX_MAP_COUNT + SPARE_MAP_COUNT:
+            raise OSError(f"the process has {len(_map_sizes)} mapped files")
         _install_signal_handler()
         self._size = size = os.fstat(descriptor).st_size
         self._address = _libc.mmap(0, size, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, 0)
@@ -80,6 +80,10 @@ class FileMap:
         for offset in range(0, size, PREFETCH_BYTE_COUNT):
             count = min(PREFETCH_BYTE_COUNT, size - offset)
             _libc.madvise(address + offset, count, mmap.MADV_WILLNEED)
+
+
+def has_max_map_count() -> bool:
+    return len(_map_sizes) >= MAX_MAP_COUNT
 
 
 def map_descriptor(descriptor: int) -> NDArray[np.uint8]:

@@ -4,7 +4,6 @@ import gc
 
 import pytest
 
-from dualgap.errors import MemoryFullError
 from dualgap.node.context import NodeContext
 from dualgap.protocol.records import BlockReference
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
@@ -19,15 +18,12 @@ from dualgap.training.manifest import Block
 from dualgap.worker.open_blocks import count_stored_bytes
 from dualgap.worker.row_store import RowStore
 from dualgap.worker.shared_rows import SharedRows
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.storage.fakes import MemoryCluster, use_virtual_time
 
 BLOCK_COUNT, BLOCK_ROW_COUNT, MAP_COUNT = 20, 2000, 4
 
 
-@pytest.mark.parametrize(
-    "blob_count", [1, pytest.param(BLOCK_COUNT, marks=mark_known_issue("too-many-cache-files"))]
-)
+@pytest.mark.parametrize("blob_count", [1, BLOCK_COUNT])
 @use_virtual_time
 async def test_rows_of_many_small_files_are_streamed(tmp_path, monkeypatch, blob_count):
     client, blocks = MemoryCluster(1, 1).create_client(), []
@@ -49,8 +45,6 @@ async def test_rows_of_many_small_files_are_streamed(tmp_path, monkeypatch, blob
     store = RowStore(context, client, shared)
     gc.collect()  # Unmaps the files of earlier tests.
     monkeypatch.setattr(file_maps, "MAX_MAP_COUNT", len(file_maps._map_sizes) + MAP_COUNT)
-    try:
-        await store.load_rows(blocks)
-    except MemoryFullError as error:
-        raise KnownIssueError(str(error)) from error
+    await store.load_rows(blocks)
+    assert len(list(tmp_path.iterdir())) == blob_count
     assert len(store.blocks) == BLOCK_COUNT and store.open_blocks.is_streaming
