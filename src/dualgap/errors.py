@@ -23,6 +23,14 @@ class InvalidRowError(InvalidInputError):
         self.row_index = row_index
 
 
+class BatchSizeError(Exception):
+    """A cross has too many features in a batch. Its reader divides it into part_count parts."""
+
+    def __init__(self, part_count: int) -> None:
+        super().__init__(part_count)
+        self.part_count = part_count
+
+
 class NotFoundError(InvalidInputError):
     """The named model, version, job, dataset, node or blob does not exist."""
 

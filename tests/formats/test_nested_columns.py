@@ -14,6 +14,7 @@ import xxhash
 
 from dualgap import predict_row, predict_table
 from dualgap.errors import InvalidInputError
+from dualgap.formats.tables import hashing
 from tests.formats.comparison import (
     MODULUS,
     compute_key,
@@ -117,6 +118,34 @@ def test_cross_of_long_lists_is_an_invalid_row(path):
     with pytest.raises(InvalidInputError, match=message):
         predict_row({"a": [1] * 101, "b": [2] * 100}, model)
     assert read_file(path, crosses=[("a", "b")], max_invalid_rows=1).row_count == 1
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_batches_of_crossed_lists_have_a_bounded_size(path, monkeypatch, suffix):
+    def record_size(*arguments):
+        sizes.append(arguments[-1])
+        return cross_keys(*arguments)
+
+    lists = [list(range(row, 2 * row + 1)) for row in range(40)]
+    columns = {"label": [0, 1] * 20, "a": lists, "b": lists}
+    model = create_table_model(path, columns, crosses=[("a", "b")])
+    expected = predict_table(columns, model)
+    options = {"crosses": [("a", "b")], "max_invalid_rows": 2}
+    columns["label"][30] = None
+    table = pd.DataFrame(columns)
+    if suffix == "csv":
+        table.assign(note="two\nlines").to_csv(path := path.with_suffix(".csv"), index=False)
+        options["inferred_types"] = (("a", "list<integer>"), ("b", "list<integer>"))
+    else:
+        table.to_parquet(path)
+    entries, sizes, cross_keys = list_entries(read_file(path, **options)), [], hashing.cross_keys
+    monkeypatch.setattr(hashing, "MAX_BATCH_CROSS_SIZE", 2000, raising=False)
+    monkeypatch.setattr(hashing, "cross_keys", record_size)
+    assert list_entries(read_file(path, **options)) == entries
+    with pytest.raises(InvalidInputError, match="row 31:" if suffix == "parquet" else "line 62:"):
+        read_file(path, **options | {"max_invalid_rows": 0})
+    assert (predict_table(columns, model) == expected).all()
+    assert max(sizes) <= 2000
 
 
 def test_integer_list_can_be_numeric_and_transformed(path):

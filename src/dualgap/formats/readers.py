@@ -1,7 +1,6 @@
 """Reads partitions of every format. Each error names the file, and the line or row if known."""
 
 import contextlib
-import functools
 import logging
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,12 +11,11 @@ from dualgap.files.listing import list_partition_files as list_partition_files
 from dualgap.files.listing import translate_errors, walk_files
 from dualgap.files.locations import AnyLocation, Location, RemotePath, parse_location
 from dualgap.formats.detection import detect_format, load_source_factory
-from dualgap.formats.invalid_rows import convert_chunk
+from dualgap.formats.invalid_rows import convert_chunks
 from dualgap.formats.source import NO_EXTRA_COLUMNS, Batch, ReadRequest, Source
 from dualgap.lake.snapshots import LakeFile
 from dualgap.lake.tables import find_table_format
 from dualgap.rows.sparse_rows import Rows
-from dualgap.runtime.parallel import run_in_order
 from dualgap.schema.specification import (
     ExtraColumns,
     FeatureSpecification,
@@ -158,8 +156,7 @@ def read_batches(source: Source, thread_count: int) -> Iterator[Batch]:
     position, duplicate_count = source.first_position, 0
     try:
         with translate_errors(path), contextlib.closing(source.read_chunks()) as chunks:
-            tasks = (functools.partial(convert_chunk, chunk, limit) for chunk in chunks)
-            for result in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
+            for result in convert_chunks(chunks, limit, min(thread_count, MAX_THREAD_COUNT)):
                 for offset, cause in result.invalid_rows:
                     source.invalid_row_count += 1
                     if source.invalid_row_count > limit:

@@ -1,5 +1,6 @@
 """Applies a model with hashed columns to a table in memory."""
 
+import math
 from collections.abc import Collection
 from functools import partial
 from typing import Any
@@ -8,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from dualgap.errors import InvalidInputError, InvalidRowError
+from dualgap.errors import BatchSizeError, InvalidInputError, InvalidRowError
 from dualgap.formats.parquet import SAMPLE_ROW_COUNT
 from dualgap.formats.tables.arrow_types import (
     flatten_structs,
@@ -49,13 +50,17 @@ def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     model.sparse_weights.prepare_scoring()
     row_count, batch_row_count = len(next(iter(columns.values()))), BATCH_CELL_COUNT // len(fields)
 
-    def predict_batch(start: int) -> NDArray[np.float64]:
-        batch = slice(start, min(start + batch_row_count, row_count))
+    def predict_batch(start: int, size: int = batch_row_count) -> NDArray[np.float64]:
+        batch = slice(start, min(start + size, row_count))
         cells = _select_fields({key: columns[key][batch] for key in columns}, fields, specification)
         try:
             validate_column_spellings(cells, model)
             rows, _ = hash_columns(cells, specification, np.zeros(batch.stop - start))
             return model.predict(rows)
+        except BatchSizeError as error:
+            size = math.ceil((batch.stop - start) / error.part_count)
+            starts = range(start, batch.stop, size)
+            return np.concatenate([predict_batch(i, min(size, batch.stop - i)) for i in starts])
         except InvalidRowError as error:
             raise InvalidInputError(f"row index {start + error.row_index}: {error}") from None
 

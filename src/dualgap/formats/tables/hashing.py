@@ -1,6 +1,7 @@
 """Feature hashing of table columns. docs/hashing.md defines it and lists test vectors."""
 
 import contextlib
+import math
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -9,7 +10,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 from xxhash import xxh64_intdigest
 
-from dualgap.errors import InvalidInputError, InvalidRowError
+from dualgap.errors import BatchSizeError, InvalidInputError, InvalidRowError
 from dualgap.formats.tables.arrow_types import (
     TEXT_TYPES,
     decode_cells,
@@ -51,6 +52,9 @@ from dualgap.schema.column_types import nest_type, split_type
 from dualgap.schema.limits import MAX_CROSS_FEATURE_COUNT
 from dualgap.schema.specification import FIRST_TYPED_VERSION, FeatureSpecification
 
+# A cross of lists can have 50 times as many features as its columns.
+MAX_BATCH_CROSS_SIZE = 2**21
+
 
 class ObjectColumn(NamedTuple):
     """Python objects in place of an Arrow array. path selects a field of the structs in them."""
@@ -71,6 +75,7 @@ def hash_columns(
     """Convert Arrow arrays of equal length, keyed by normalized name. Collisions are summed.
 
     Also return the result of hash_fields, which is empty without column types.
+    Raises BatchSizeError, unless there is one row.
     """
     hashing, base_margins = specification.hashing, None
     assert hashing
@@ -224,6 +229,8 @@ def _cross_features(columns: list[Field], names: tuple[str, ...]) -> Field:
             validate_cross_size(counts[row], names)
         except InvalidInputError as error:
             raise InvalidRowError(str(error), row) from None
+    if (part_count := min(len(counts), math.ceil(counts.sum() / MAX_BATCH_CROSS_SIZE))) > 1:
+        raise BatchSizeError(part_count + 1)
     if len(others) > 1:  # The limit does not bound the partial products of a row without features.
         lengths = np.diff(offsets)
         keys = keys[(counts > 0).repeat(lengths)]
