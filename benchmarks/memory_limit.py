@@ -17,7 +17,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import psutil
@@ -39,13 +39,14 @@ def wrap_in_cgroup(command: list[str], group: Path) -> list[str]:
 
 @contextlib.contextmanager
 def run_node(
-    arguments: argparse.Namespace, role: str, group: Path | None = None
+    arguments: argparse.Namespace, role: str, group: Path | None = None, options: Sequence[str] = ()
 ) -> Iterator[psutil.Process]:
     endpoint = format_sqlite_endpoint(arguments.directory / "coordinator")
     command = [
         *(*COMMAND, role, f"--data-directory={arguments.directory / role}"),
         f"--listen=127.0.0.1:{arguments.port + ROLES.index(role)}",
         f"--metadata-endpoints={endpoint}",
+        *options,
     ]
     if group:  # The worker's default --memory-limit is that of its cgroup.
         command = wrap_in_cgroup(command, group)
@@ -54,7 +55,8 @@ def run_node(
         try:
             yield process
         finally:
-            process.kill()
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
             process.wait()
 
 

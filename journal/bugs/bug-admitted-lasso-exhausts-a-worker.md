@@ -8,5 +8,12 @@ round. Hinge loss and the elastic net need as much, and logistic loss with L2 1.
 **Cause.** `admit_job` and `compute_resident_bytes` in `training/memory.py` assume 40 bytes per feature for every job.
 `RowStore._estimate_required_bytes` counts no features.
 
-**Open.** `test_lasso_is_refused_if_its_features_exceed_the_memory` in `tests/training/test_known_issues.py` is expected to fail. It traces the
-allocations of a solver with 200,000 features, 91 bytes for each, and passes with an estimate of 85.
+A second cause was the allocator, which kept up to 1 GiB of free pages and any holes below them. Hinge loss with L2 needs no more per feature than logistic loss.
+
+**Fix.** `estimate_feature_bytes` follows the objective, the values, the threads and the numbering, and admission and the worker both use it. A worker
+refuses rows whose counted features do not fit, before it allocates their records. A thread trims the heap near the limit. [The design](../memory-budget.md) has the measurements.
+
+**Tests.** `tests/training/test_feature_memory.py`, `test_worker_refuses_features_that_admission_has_underestimated` in
+`tests/worker/test_operation_memory.py`, and `tests/cluster/test_heap_monitor.py`.
+
+**Cost.** Jobs near the limit that sometimes survived are refused. Cold statistics have one more call of the solver's thread.

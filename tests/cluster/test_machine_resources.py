@@ -80,7 +80,7 @@ def parse_worker_settings(memory_limit):
 )
 def test_memory_limit_of_a_worker_includes_its_process(text, byte_count):
     data_byte_count = wiring._get_memory_byte_count(parse_worker_settings(text))
-    assert data_byte_count == byte_count - wiring.WORKER_PROCESS_BYTES
+    assert data_byte_count == byte_count - wiring.PROCESS_BYTES
 
 
 @pytest.mark.parametrize("text", ["32", "0", "GB", "8 gigs"])

@@ -55,7 +55,8 @@ def test_stored_rows_count_once_after_an_upgrade(tmp_path, cache, release):
         assert count_trained_rows("copies") == 1000
         assert count_trained_rows("matrices") == 300
         for partition in client.get_dataset("matrices").partitions:
-            assert partition.summary.feature_sketch == sketch_features(np.zeros(1, np.int32))
+            features = np.zeros(1, np.int32)
+            assert partition.summary.feature_sketch == sketch_features(features, features)
         for dataset in "snapshots", "overlap":
             with pytest.raises(InvalidInputError, match="would count twice"):
                 count_trained_rows(dataset)

@@ -29,6 +29,17 @@ def test_merged_chunks_have_the_sketch_of_their_set_of_features():
     assert merge_feature_sketches(sketches) == sketch_features(np.unique(indices))
 
 
+def test_features_with_values_are_counted_separately():
+    binary, valued = np.split(np.arange(100_000, dtype=np.int32), [90_000])
+    sketches = [sketch_features(binary, part) for part in np.split(valued, 4)]
+    sketch = merge_feature_sketches([*sketches, sketch_features(binary)])
+    assert sketch == sketch_features(binary, valued)
+    assert estimate_distinct_count(sketch) == pytest.approx(100_000, rel=0.13)
+    assert estimate_distinct_count(sketch, is_valued=True) == pytest.approx(10_000, rel=0.13)
+    assert estimate_distinct_count(sketch_features(binary), is_valued=True) == 0
+    assert len(sketch_features(binary, valued[:13])) < 520
+
+
 def test_stored_sketches_keep_their_meaning():
     sketch = sketch_features(np.arange(2**20, dtype=np.int32))
     assert estimate_distinct_count(sketch) / 2**20 == pytest.approx(0.9675987899670665)

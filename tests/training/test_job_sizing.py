@@ -14,6 +14,7 @@ from dualgap.rows.summary import summarize_rows
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.training import memory, planning
 from dualgap.training.planning import WarmStart, create_plan
+from dualgap.worker.shared_rows import MAX_COPIED_FRACTION
 
 ROW_COUNT, ROW_LENGTH = 4000, 25
 STORED_BYTES = 10**9
@@ -42,7 +43,9 @@ def plan_job(partitions, previous=None):
 
 def admit_partitions(partitions, server_bytes, worker_bytes, worker_count=5, disk_bytes=None):
     servers = [SimpleNamespace(memory_byte_count=server_bytes)]
-    workers = [SimpleNamespace(memory_byte_count=worker_bytes, disk_byte_count=disk_bytes)]
+    workers = [
+        SimpleNamespace(memory_byte_count=worker_bytes, disk_byte_count=disk_bytes, thread_count=1)
+    ]
     summaries = [partition.summary for partition in partitions]
     memory.admit_job(
         plan_job(partitions).problem, summaries, STORED_BYTES, servers, workers * worker_count
@@ -71,10 +74,48 @@ def test_servers_need_memory_for_the_features_that_occur():
 def test_workers_need_memory_for_the_features_of_their_rows(id_step, column_count):
     partitions = [create_partition(index * id_step, 100_000) for index in range(8)]
     row_bytes = memory.estimate_dual_bytes(2 * ROW_COUNT)
-    column_bytes = memory.WORKER_BYTES_PER_COLUMN * column_count
+    counts = memory.FeatureCounts(column_count, 0, 2 * ROW_COUNT * ROW_LENGTH)
+    column_bytes = memory.estimate_feature_bytes(plan_job(partitions).problem, counts, 1)
     admit_partitions(partitions, None, row_bytes + 1.2 * column_bytes)
     with pytest.raises(InvalidInputError, match="workers have"):
         admit_partitions(partitions, None, row_bytes + 0.8 * column_bytes)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "worker_count", "worker_bytes", "thread_count", "column_count", "row_bytes"),
+    [
+        ((8.4e9, 2**30, 1024, 0.0), 64, 31.7e9, 8, 2.8e8, 70),
+        ((4e9, 5e7, 64, 0.0), 400, 3.4e9, 1, 2.2e7, 65),
+        ((4e9, 5e7, 64, 1 / 4e9), 400, 3.4e9, 1, 2.2e7, 65),
+    ],
+)
+def test_measured_layouts_keep_their_ranked_copies(
+    sizes, worker_count, worker_bytes, thread_count, column_count, row_bytes
+):
+    row_count, feature_count, shard_count, l1 = sizes
+    problem = plan_job([create_partition(0, 1000)]).problem
+    problem = replace(
+        problem,
+        objective=replace(problem.objective, l1=l1),
+        feature_count=feature_count,
+        shard_count=shard_count,
+    )
+    row_count /= worker_count
+    counts = memory.FeatureCounts(column_count, 13, 30 * row_count)
+    feature_bytes = memory.estimate_feature_bytes(problem, counts, thread_count)
+    resident_bytes = memory.compute_resident_bytes(worker_bytes, row_count, feature_bytes)
+    assert row_bytes * row_count < MAX_COPIED_FRACTION * resident_bytes
+
+
+def test_penalty_selection_is_refused_if_a_worker_cannot_load_its_model():
+    partitions = [create_partition(index * 100_000, 100_000) for index in range(8)]
+    problem = plan_job(partitions).problem
+    model_bytes = memory.estimate_model_bytes(problem.feature_count, problem.column_count)
+    worker = SimpleNamespace(memory_byte_count=model_bytes, disk_byte_count=None, thread_count=1)
+    arguments = problem, [partition.summary for partition in partitions], 0, [], [worker] * 100
+    memory.admit_job(*arguments)
+    with pytest.raises(InvalidInputError, match="--validation-dataset"):
+        memory.admit_job(*arguments, is_validated=True)
 
 
 @pytest.mark.parametrize(("worker_count", "survivor_count"), [(1, 1), (3, 3), (10, 7)])

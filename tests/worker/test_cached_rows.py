@@ -11,32 +11,18 @@ import pytest
 
 import dualgap
 from dualgap.errors import InvalidInputError, MemoryFullError, UnavailableError
-from dualgap.node.context import NodeContext
 from dualgap.operations.block_groups import read_packed_blocks
-from dualgap.protocol.records import BlockReference
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY
 from dualgap.rows.packed.encoder import encode_block
 from dualgap.rows.packed.layout import HEADER_SIZE
 from dualgap.solver.local import feature_space
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock
-from dualgap.storage import block_cache
-from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.cache_files import CacheDisk
-from dualgap.storage.digests import compute_digest
-from dualgap.synthetic.generator import GeneratorSettings, generate_partition
 from dualgap.training import memory
-from dualgap.training.manifest import Block
 from dualgap.worker import open_blocks
 from dualgap.worker.row_store import RowStore
-from dualgap.worker.shared_rows import SharedRows
-from tests.storage.fakes import MemoryCluster, use_virtual_time
-
-
-def generate_rows(row_count, seed=0):
-    settings = GeneratorSettings(
-        row_count=row_count, feature_count=2500, partition_count=1, seed=seed
-    )
-    return generate_partition(settings, 0)
+from tests.storage.fakes import use_virtual_time
+from tests.worker.support import create_store, generate_rows
 
 
 @pytest.fixture(scope="module")
@@ -100,20 +86,6 @@ def test_restart_and_change_of_job_fetch_no_rows(cluster, unique_name):
     assert list_files(find_worker(cluster)) == files
 
 
-async def create_store(directory, is_writable, memory_fraction):
-    """Return a store whose memory is a fraction of the rows, and their blocks."""
-    client, blocks = MemoryCluster(1, 1).create_client(), []
-    for index in range(20):
-        rows = generate_rows(2000, index)
-        digest = await client.put_blob(content := encode_block(rows, EMPTY_DICTIONARY), 1, 5.0)
-        location = BlobRange(digest, 0, len(content), compute_digest(content))
-        blocks.append(Block(index, index + 1, BlockReference(location, rows.row_count, 0), 1.0))
-    byte_count = int(memory_fraction * open_blocks.count_stored_bytes(blocks))
-    context = NodeContext("worker", "", "", "", None, None, None, memory_byte_count=byte_count)
-    cache = block_cache.BlockCache(CacheDisk(directory), client, is_writable)
-    return RowStore(context, client, SharedRows(cache, 1, byte_count)), blocks
-
-
 @pytest.mark.parametrize("is_scan", [False, True])
 @use_virtual_time
 async def test_header_that_changes_after_its_verification_is_never_used(tmp_path, is_scan):
@@ -166,9 +138,9 @@ async def test_audit_gets_the_memory_of_the_ranked_copies(tmp_path, monkeypatch)
     store, blocks = await create_store(tmp_path, True, 1000)
     await store.load_rows(blocks)
     assert await store.run_solver(copy_blocks)
-    async with store._shared.suspend_copies(1000):
+    async with store._shared.operations.reserve_memory(1000):
         assert await store.run_solver(copy_blocks)
-    async with store._shared.suspend_copies():
+    async with store._shared.operations.reserve_memory(0.9 * store._shared.memory_byte_count):
         assert not await store.run_solver(copy_blocks)
     assert await store.run_solver(copy_blocks)
 

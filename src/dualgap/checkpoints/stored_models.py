@@ -74,6 +74,7 @@ class ModelCache:
     """Shares weights between concurrent requests, and limits the memory of all weights in use.
 
     The limit is memory_fraction of memory_byte_count. The last idle_count models stay loaded.
+    make_room receives the total size before it grows, and returns whether the node can hold that.
     """
 
     def __init__(
@@ -83,12 +84,30 @@ class ModelCache:
         memory_fraction: float = 1.0,
         idle_count: int = 0,
         owner: str = "this node",
+        make_room: Callable[[int], bool] = lambda _: True,
     ) -> None:
-        self._blobs, self._idle_count, self._owner = blobs, idle_count, owner
+        self._make_room, self._loading_byte_count, self._buffer_byte_count = make_room, 0, 0
+        self._blobs, self._idle_count = blobs, idle_count
         self._max_byte_count = memory_fraction * (memory_byte_count or math.inf)
+        self._limit = f"the {self._max_byte_count / 1e9:.2g} GB that {owner} has for models"
         self._entries: dict[Hashable, tuple[WeightIndex, SparseWeights]] = {}
         self._user_counts = Counter[Hashable]()
         self._load_lock = asyncio.Lock()
+
+    @property
+    def byte_count(self) -> int:
+        loaded_count = sum(weights.byte_count for _, weights in self._entries.values())
+        return loaded_count + self._loading_byte_count + self._buffer_byte_count
+
+    @contextlib.contextmanager
+    def reserve_buffer(self, byte_count: int) -> Iterator[None]:
+        """Count the memory of one request toward the limit, or raise UnavailableError."""
+        self._require_memory(byte_count)
+        self._buffer_byte_count += byte_count
+        try:
+            yield
+        finally:
+            self._buffer_byte_count -= byte_count
 
     @contextlib.asynccontextmanager
     async def open_model(self, version: Version) -> AsyncIterator[Model]:
@@ -121,30 +140,37 @@ class ModelCache:
                     if key not in self._entries:
                         index, parts = await read_index()
                         loader = WeightLoader(self._blobs, index, parts, self._reserve_memory)
-                        self._entries[key] = index, await loader.load_weights()
+                        try:
+                            self._entries[key] = index, await loader.load_weights()
+                        finally:
+                            self._loading_byte_count = 0
             self._entries[key] = self._entries.pop(key)
             yield self._entries[key]
         finally:
             self._user_counts -= Counter([key])
-            self._evict_entries(self._idle_count)
+            self.evict_idle_models(self._idle_count)
 
-    def _evict_entries(self, idle_count: int) -> None:
+    def evict_idle_models(self, idle_count: int = 0) -> None:
         idle_keys = [key for key in reversed(self._entries) if key not in self._user_counts]
         for key in idle_keys[idle_count:]:
             del self._entries[key]
 
     def _reserve_memory(self, byte_count: int) -> None:
-        def is_exceeded() -> bool:
-            used = sum(weights.byte_count for _, weights in self._entries.values())
-            return used + byte_count > self._max_byte_count
-
-        limit = f"the {self._max_byte_count / 1e9:.2g} GB that {self._owner} has for models"
+        """byte_count is the size of the loading model so far."""
         if byte_count > self._max_byte_count:
-            raise InvalidInputError(f"the nonzero weights need more memory than {limit}")
-        if is_exceeded():
-            self._evict_entries(0)
-        if is_exceeded():
-            raise UnavailableError(f"other requests use too much of {limit}")
+            raise InvalidInputError(f"the nonzero weights need more memory than {self._limit}")
+        self._require_memory(byte_count - self._loading_byte_count)
+        self._loading_byte_count = byte_count
+
+    def _require_memory(self, added_byte_count: int) -> None:
+        def has_room() -> bool:
+            byte_count = self.byte_count + added_byte_count
+            return byte_count <= self._max_byte_count and self._make_room(byte_count)
+
+        if not has_room():
+            self.evict_idle_models()
+            if not has_room():
+                raise UnavailableError(f"other requests or jobs use too much of {self._limit}")
 
 
 def reject_retained_version(version: Version, retained: Sequence[Version]) -> None:

@@ -11,7 +11,8 @@ import msgspec
 from aiohttp import web
 
 from dualgap.cluster.fork_server import fork_server
-from dualgap.cluster.memory_limit import read_memory_limit
+from dualgap.cluster.heap_monitor import run_heap_monitor
+from dualgap.cluster.memory_limit import PROCESS_BYTES, get_memory_limit
 from dualgap.cluster.peer_connections import connect_to_peers
 from dualgap.cluster.process_setup import lower_thread_priority, run_rare_collections
 from dualgap.cluster.processes import read_runnable_time
@@ -22,7 +23,6 @@ from dualgap.coordinator.node import Coordinator
 from dualgap.coordinator.web import http as coordinator_http
 from dualgap.node.context import NodeContext
 from dualgap.node.readiness import CheckReadiness
-from dualgap.runtime.parallel import count_cores
 from dualgap.runtime.tasks import TaskSet
 from dualgap.scheduling.admission import MAX_JOBS_PER_WORKER
 from dualgap.server import http as server_http
@@ -44,8 +44,6 @@ from dualgap.worker.node import Worker
 
 # Threads beyond one per core, so that a long computation does not block every short one.
 SPARE_THREAD_COUNTS = {"coordinator": 2, "server": 0, "worker": 2 + MAX_JOBS_PER_WORKER}
-# The interpreter, the kernels and the buffers.
-WORKER_PROCESS_BYTES = 300 * 10**6
 
 
 async def serve_role(
@@ -86,6 +84,8 @@ async def serve_role(
             get_runnable_time=read_runnable_time,
         )
         node, application = _create_node(settings, context)
+        get_reserved_bytes = node.get_reserved_bytes if isinstance(node, Worker) else lambda: 0
+        stack.enter_context(run_heap_monitor(get_memory_limit(settings), get_reserved_bytes))
         if isinstance(node, Coordinator):
             stack.enter_context(
                 run_renewal_thread(node.get_lease(), open_store, read_runnable_time)
@@ -115,9 +115,9 @@ async def serve_role(
 
 
 def _get_memory_byte_count(settings: NodeSettings) -> int:
-    """Return the memory for the node's data. A local cluster divides the machine's by cores."""
-    byte_count = settings.memory_limit or read_memory_limit() * settings.core_count // count_cores()
-    return byte_count - min(WORKER_PROCESS_BYTES, byte_count // 2) * (settings.role == "worker")
+    """Return the memory for the node's data."""
+    byte_count = get_memory_limit(settings)
+    return byte_count - min(PROCESS_BYTES, byte_count // 2) * (settings.role != "coordinator")
 
 
 def _create_node(

@@ -4,11 +4,12 @@ Threads do not scale here: small blocks and small files release and take the GIL
 """
 
 import asyncio
+import math
 import os
 import socket
 import struct
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from typing import NamedTuple
 
 import msgspec
@@ -30,6 +31,9 @@ from dualgap.transport.messages import decode_response
 
 # The frame kind and the length of the body. An empty body follows the last reply to a request.
 HEADER = struct.Struct("<BQ")
+# The memory of a parser on a large file, and what bounds that on a small one.
+PARSER_BYTES, BYTES_PER_THREAD = 300e6, 120e6
+MIN_PARSER_BYTES, MAX_FILE_EXPANSION = 20e6, 100
 
 
 class ListFiles(Request[tuple[dict[bytes, FileState], list[int]]], frozen=True, tag=True):
@@ -108,10 +112,21 @@ ParseReplies = AsyncGenerator[Segment | ParseResult, None]
 
 
 class ParserPool:
-    """Forks up to process_count parsers as they are needed."""
+    """Forks up to process_count parsers as they are needed.
 
-    def __init__(self, process_count: int, fork_parser: Callable[[], socket.socket]) -> None:
-        self._fork_parser = fork_parser
+    A request runs in the context that reserve_memory returns for its estimated bytes. It has at
+    most the threads that fit memory_byte_count.
+    """
+
+    def __init__(
+        self,
+        process_count: int,
+        fork_parser: Callable[[], socket.socket],
+        reserve_memory: Callable[[float], AbstractAsyncContextManager[object]] = nullcontext,
+        memory_byte_count: float = math.inf,
+    ) -> None:
+        self._fork_parser, self._reserve_memory = fork_parser, reserve_memory
+        self._max_thread_count = max(1, (memory_byte_count - PARSER_BYTES) / BYTES_PER_THREAD)
         self.process_count = process_count
         self._semaphore = asyncio.Semaphore(process_count)
         self._waiting_count = 0
@@ -168,9 +183,22 @@ class ParserPool:
                 later_count = request.plan.source.part_count - request.part_index - 1
                 share = round(self.process_count / (1 + max(later_count, self._waiting_count)))
                 request = replace(request, thread_count=max(request.thread_count, share))
-            yield request
+            if isinstance(request, ParseFile) and request.thread_count > self._max_thread_count:
+                request = replace(request, thread_count=int(self._max_thread_count))
+            async with self._reserve_memory(_estimate_parser_bytes(request)):
+                yield request
         finally:
             self._semaphore.release()
+
+
+def _estimate_parser_bytes(request: object) -> float:
+    if not isinstance(request, ParseFile | SampleFile):
+        return MIN_PARSER_BYTES
+    thread_count = request.thread_count if isinstance(request, ParseFile) else 1
+    return min(
+        MIN_PARSER_BYTES + MAX_FILE_EXPANSION * request.file.byte_count,
+        PARSER_BYTES + BYTES_PER_THREAD * thread_count,
+    )
 
 
 def _format_request(request: Request[Reply]) -> str:

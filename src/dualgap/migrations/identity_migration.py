@@ -100,7 +100,7 @@ class IdentityMigration:
             identity, sketch = identities[part.block_list]
             if part.row_identity:
                 keys = identity.overlap_keys
-                return replace(part, row_identity=replace(part.row_identity, overlap_keys=keys))
+                identity = replace(part.row_identity, overlap_keys=keys)
             summary = replace(part.summary, feature_sketch=sketch)
             return replace(part, row_identity=identity, summary=summary)
 

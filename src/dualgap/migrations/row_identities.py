@@ -9,7 +9,12 @@ from dualgap.rows.row_identity import RowIdentity, RowSketch, merge_sketches, sk
 from dualgap.runtime.concurrency import run_blocking
 from dualgap.schema.specification import FeatureSpecification
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.stored_blocks import BlockReader, StoredBlock, decode_stored_blocks
+from dualgap.storage.stored_blocks import (
+    MIN_DECODED_ROW_BYTES,
+    BlockReader,
+    StoredBlock,
+    decode_stored_blocks,
+)
 
 READ_TIMEOUT = 120.0
 BATCH_BYTE_COUNT = 2**22
@@ -27,7 +32,10 @@ async def sketch_partition(
 
     block_list = await blobs.get_record(partition.block_list, BlockList, READ_TIMEOUT)
     locations = [block.location for block in block_list.blocks]
-    stops = itertools.accumulate(location.length for location in locations)
+    stops = itertools.accumulate(
+        max(block.location.length, MIN_DECODED_ROW_BYTES * block.row_count)
+        for block in block_list.blocks
+    )
     batches = itertools.groupby(locations, lambda _: next(stops) // BATCH_BYTE_COUNT)
     reader = BlockReader(blobs)
     sketches = [

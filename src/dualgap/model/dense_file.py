@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from dualgap.model.linear_model import Model, ModelMetadata, validate_format_version
-from dualgap.model.sparse_weights import SparseWeights, convert_dense_batches
+from dualgap.model.sparse_weights import FILE_BATCH_SIZE, SparseWeights, convert_dense_batches
 from dualgap.model.weight_parts import BATCH_SIZE
 
 
@@ -66,15 +66,15 @@ def encode_envelope(model: Model) -> tuple[bytes, bytes]:
 
 
 def iterate_weights(weights: SparseWeights) -> Iterator[memoryview]:
-    zeros, start = memoryview(bytes(8 * BATCH_SIZE)), 0
-    for features, values in weights.iterate_batches():
+    zeros, start = memoryview(bytes(8 * FILE_BATCH_SIZE)), 0
+    for features, values in weights.iterate_batches(FILE_BATCH_SIZE):
         while len(features):
-            stop = min(start + BATCH_SIZE, int(features[-1]) + 1)
+            stop = min(start + FILE_BATCH_SIZE, int(features[-1]) + 1)
             count, chunk = features.searchsorted(stop), np.zeros(stop - start)
             chunk[features[:count] - start] = values[:count]
             yield chunk.view(np.uint8).data
             features, values, start = features[count:], values[count:], stop
-    for offset in range(start, weights.feature_count, BATCH_SIZE):
+    for offset in range(start, weights.feature_count, FILE_BATCH_SIZE):
         yield zeros[: 8 * (weights.feature_count - offset)]
 
 

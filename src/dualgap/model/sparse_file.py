@@ -4,6 +4,7 @@ import io
 import struct
 import zlib
 from collections.abc import Iterator
+from itertools import compress
 from typing import Any, BinaryIO
 
 import msgspec
@@ -11,7 +12,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from dualgap.model.linear_model import Model, ModelMetadata, validate_format_version
-from dualgap.model.sparse_weights import SparseWeights, WeightBuilder
+from dualgap.model.sparse_weights import FILE_BATCH_SIZE, SparseWeights, WeightBuilder
 from dualgap.model.weight_codes import ESCAPE_CODE
 from dualgap.model.weight_parts import BATCH_SIZE, WeightPart, list_bits, pack_bits
 
@@ -44,14 +45,15 @@ def iterate_weights(weights: SparseWeights) -> Iterator[memoryview]:
     root = levels.pop() if len(indices) else np.zeros(1, np.uint32)
     for bitmaps in (root, *reversed(levels)):
         yield bitmaps.view(np.uint8).data
-    groups, exceptions = weights.split_stripes(), []
+    groups, has_exceptions = weights.split_stripes(FILE_BATCH_SIZE), []
     for stripes in groups:
         yield weights.get_words(stripes).view(np.uint8).data
     for part in map(weights.get_part, groups):
         # The numbers in escape codes depend on the order in which the weights were loaded.
         yield np.minimum(part.codes, ESCAPE_CODE).view(np.uint8).data
-        exceptions.append(part.exceptions.view(np.uint8).data)
-    yield from exceptions
+        has_exceptions.append(len(part.exceptions) > 0)
+    for part in map(weights.get_part, compress(groups, has_exceptions)):
+        yield part.exceptions.view(np.uint8).data
 
 
 def read_model(stream: BinaryIO) -> Model:

@@ -38,6 +38,8 @@ Words = NDArray[np.uint64]
 MAX_DENSE_FEATURE_COUNT = 2**22
 # In a process that scores raw rows, the limit includes the default modulus, and 134 MB.
 MAX_SCORING_DENSE_FEATURE_COUNT = 2**24
+# A file is written in batches of this many features, which each download holds in memory.
+FILE_BATCH_SIZE = 2**17
 # Most cells of real rows are frequent features, and a cache hit is several times faster.
 CACHED_WEIGHT_COUNT = 2**16
 # An escape code counts the exceptions since the start of its block of 2^9 codes.
@@ -147,17 +149,16 @@ class SparseWeights:
         ranges = _get_rank_ranges(self._tables.directory[stripes])
         return _gather_ranges(self._tables.words, *ranges).astype(np.uint32)
 
-    def split_stripes(self) -> list[Integers]:
-        """Return the ascending stripes that have weights, in groups of about BATCH_SIZE bits."""
+    def split_stripes(self, batch_size: int | None = None) -> list[Integers]:
+        """Return the ascending stripes that have weights, in groups of about batch_size bits."""
         stripes = np.flatnonzero(directory := self.get_directory())
-        part_indices = (
-            np.bitwise_count(directory[stripes]).cumsum(dtype=np.int64) * 32 // BATCH_SIZE
-        )
+        bit_counts = np.bitwise_count(directory[stripes]).cumsum(dtype=np.int64) * 32
+        part_indices = bit_counts // (batch_size or BATCH_SIZE)
         return np.split(stripes, np.flatnonzero(np.diff(part_indices)) + 1)
 
-    def iterate_batches(self) -> Iterator[Batch]:
+    def iterate_batches(self, batch_size: int | None = None) -> Iterator[Batch]:
         """Yield all features with nonzero weights in ascending order, and those weights."""
-        return map(decode_part, map(self.get_part, self.split_stripes()))
+        return map(decode_part, map(self.get_part, self.split_stripes(batch_size)))
 
     def create_dense_array(self, length: int) -> Floats:
         dense = np.zeros((math.ceil(length / 32), 32))

@@ -33,10 +33,12 @@ from dualgap.operations.block_groups import (
     READ_TIMEOUT,
     RETRY_TIMEOUT,
     BlockSource,
+    ReserveMemory,
     batch_blocks,
     decode_batch,
     read_packed_blocks,
     read_stored_blocks,
+    reserve_nothing,
     split_blocks,
 )
 from dualgap.operations.worker_operations import AuditSplit, SumLosses
@@ -66,13 +68,21 @@ from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.stored_blocks import verify_afterwards
 from dualgap.training.manifest import Block, Manifest, Plan, create_weight_index, select_block
-from dualgap.training.memory import WORKER_BYTES_PER_COLUMN, estimate_dual_bytes
+from dualgap.training.memory import (
+    WORKER_BYTES_PER_COLUMN,
+    WORKER_BYTES_PER_VALUED_COLUMN,
+    FeatureCounts,
+    estimate_dual_bytes,
+    estimate_model_bytes,
+    estimate_numbering_bytes,
+    estimate_shard_bytes,
+    limit_feature_counts,
+)
 
 logger = logging.getLogger(__name__)
 Batch = tuple[list[PackedBlock], list[BlockSelection], list[Duals]]
 ReadUpdate = Callable[[], Awaitable[Buffer]]
-# Makes room for a number of bytes while its context lasts.
-ReserveMemory = Callable[[int], contextlib.AbstractAsyncContextManager[object]]
+FindFeatureCounts = Callable[[Sequence[Block]], FeatureCounts | None]
 
 # Each batch of blocks moves the sums of all features, so it is about as large as those.
 MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN = 2**26, 64
@@ -108,9 +118,12 @@ class AuditTasks:
         rows: BlockSource,
         models: ModelCache,
         thread_count: int,
-        reserve_memory: ReserveMemory = contextlib.nullcontext,
+        reserve_memory: ReserveMemory = reserve_nothing,
         open_blocks: Mapping[int, PackedBlock] = MappingProxyType({}),
+        find_feature_counts: FindFeatureCounts = lambda _: None,
     ) -> None:
+        self._find_feature_counts = find_feature_counts
+        self._update_byte_count = 0  # The last split's result stays until all shards have it.
         self._blobs, self._rows, self._thread_count = blobs, rows, thread_count
         self._models, self._reserve_memory, self._open_blocks = models, reserve_memory, open_blocks
         self._shard_slots = asyncio.Semaphore(CONCURRENT_SHARD_COUNT)
@@ -144,11 +157,9 @@ class AuditTasks:
                 manifest, plan = await self._read_manifest(request.manifest)
                 blocks, read_batch = await self._open_split(request, manifest, plan, threads)
                 problem, index = plan.problem, create_weight_index(plan, manifest)
-                await stack.enter_async_context(
-                    self._reserve_memory(_estimate_split_bytes(problem.column_count, blocks))
-                )
-                size = max(MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN * problem.column_count)
-                batches, weights = split_blocks(blocks, size), None
+                byte_count = self._estimate_split_bytes(problem, blocks)
+                await stack.enter_async_context(self._reserve_memory(byte_count))
+                batches, weights = split_blocks(blocks, _get_batch_size(problem)), None
                 timer.end_phase("audit_blocks")
                 with TaskSet() as tasks:
                     reads = [tasks.start_task(read_batch(batch)) for batch in batches[:1]]
@@ -167,8 +178,25 @@ class AuditTasks:
             timer.end_phase("audit_scan")
             rows, updates = await run_blocking(auditor.finish_audit)
             timer.end_phase("audit_encode")
-        logger.debug("audit_split_ended rows=%d bytes=%d", rows.row_count, sum(map(len, updates)))
+            self._update_byte_count = sum(map(len, updates))
+        logger.debug("audit_split_ended rows=%d bytes=%d", rows.row_count, self._update_byte_count)
         return rows, updates
+
+    def _estimate_split_bytes(self, problem: Problem, blocks: Sequence[Block]) -> float:
+        """Count the sums, the updates, the model, the duals, and the rows that are not open."""
+        references = [block.reference for block in blocks]
+        nonzero_count = sum(item.nonzero_count for item in references)
+        counts = self._find_feature_counts(blocks)
+        counts = counts or limit_feature_counts(problem, math.inf, nonzero_count)
+        unopened = (block.reference for block in blocks if block.key not in self._open_blocks)
+        return (
+            WORKER_BYTES_PER_COLUMN * counts.column_count
+            + WORKER_BYTES_PER_VALUED_COLUMN * counts.valued_count
+            + estimate_numbering_bytes(problem.feature_count, counts)
+            + estimate_model_bytes(problem.feature_count, problem.column_count)
+            + estimate_dual_bytes(sum(item.row_count for item in references))
+            + min(_get_batch_size(problem), sum(item.location.length for item in unopened))
+        )
 
     async def _open_split(
         self, request: AuditSplit, manifest: Manifest, plan: Plan, threads: Threads
@@ -212,9 +240,10 @@ class AuditTasks:
         self, digest: Digest, index: int, updates: Sequence[ReadUpdate]
     ) -> ShardAudit:
         """updates has one function for each split."""
-        async with self._shard_slots:
+        manifest, plan = await self._read_manifest(digest)
+        byte_count = estimate_shard_bytes(plan.problem) + self._update_byte_count
+        async with self._shard_slots, self._reserve_memory(byte_count, is_dependent=True):
             timer, total, lock = PhaseTimer(get_loop_time), StatisticsSum(), asyncio.Lock()
-            manifest, plan = await self._read_manifest(digest)
             assert manifest.base_solver is not None and manifest.step is not None
 
             async def add_update(read_update: ReadUpdate) -> None:
@@ -251,10 +280,5 @@ class AuditTasks:
         ) if manifest.base_shards else None
 
 
-def _estimate_split_bytes(column_count: int, blocks: Sequence[Block]) -> int:
-    """Return an upper bound for the sums, the rows and the duals of two splits."""
-    references = [block.reference for block in blocks]
-    column_count = min(column_count, sum(item.nonzero_count for item in references))
-    return WORKER_BYTES_PER_COLUMN * column_count + sum(
-        item.location.length + 2 * estimate_dual_bytes(item.row_count) for item in references
-    )
+def _get_batch_size(problem: Problem) -> int:
+    return max(MIN_BATCH_BYTE_COUNT, BATCH_BYTES_PER_COLUMN * problem.column_count)

@@ -1,11 +1,12 @@
 """Divides stored blocks into batches, and reads those for one scan."""
 
+import contextlib
 import dataclasses
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import chain
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from dualgap.runtime.retries import retry_unavailable
 from dualgap.solver.local.block_table import PackedBlock
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.stored_blocks import (
+    MIN_DECODED_ROW_BYTES,
     BlockReader,
     StoredBlock,
     convert_blocks,
@@ -37,6 +39,24 @@ READ_BYTE_COUNT = 8 * 2**20
 SCAN_BATCH_SIZE = 2_000_000
 # Both kinds verify each block against its digest whenever they read it.
 BlockSource = BlockReader | BlockCache
+# Decoded rows, and their copies while they are filtered and encoded again.
+DECODED_BYTES_PER_ROW, DECODED_BYTES_PER_ENTRY = 128, 32
+
+
+class ReserveMemory(Protocol):
+    """That of a worker's OperationMemory."""
+
+    def __call__(
+        self, byte_count: float, is_dependent: bool = False
+    ) -> contextlib.AbstractAsyncContextManager[object]: ...
+
+
+def reserve_nothing(byte_count: float, is_dependent: bool = False) -> contextlib.nullcontext[None]:
+    return contextlib.nullcontext()
+
+
+def estimate_decoded_bytes(row_count: int, nonzero_count: int) -> int:
+    return DECODED_BYTES_PER_ROW * row_count + DECODED_BYTES_PER_ENTRY * nonzero_count
 
 
 async def read_stored_blocks(source: BlockSource, blocks: Sequence[Block]) -> list[StoredBlock]:
@@ -73,7 +93,7 @@ async def map_packed_blocks(
             packed = list(map(pack_block, batches[index], part))
             return await run_blocking(function, batches[index], packed)
 
-    batches, dictionary = split_blocks(blocks, READ_BYTE_COUNT), None
+    batches, dictionary = split_blocks(blocks, READ_BYTE_COUNT, MIN_DECODED_ROW_BYTES), None
     parts = await map_concurrently(partial(read_stored_blocks, source), batches, concurrency)
     if not all(block.dictionary for block in chain(*parts)):
         locations, stored = [block.reference.location for block in blocks], [*chain(*parts)]
@@ -123,12 +143,17 @@ def pack_block(block: Block, stored: StoredBlock) -> PackedBlock:
     )
 
 
-def split_blocks(blocks: Sequence[Block], byte_count: int) -> list[list[Block]]:
-    """Return consecutive parts whose stored size is about byte_count."""
+def split_blocks(
+    blocks: Sequence[Block], byte_count: int, min_row_bytes: int = 0
+) -> list[list[Block]]:
+    """Return consecutive parts whose stored size is about byte_count.
+
+    A row counts with at least min_row_bytes, for callers that allocate memory for each.
+    """
     parts, offset = dict[int, list[Block]](), 0
     for block in blocks:
         parts.setdefault(offset // byte_count, []).append(block)
-        offset += block.reference.location.length
+        offset += max(block.reference.location.length, min_row_bytes * block.reference.row_count)
     return list(parts.values())
 
 

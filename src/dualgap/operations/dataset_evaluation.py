@@ -20,7 +20,9 @@ from dualgap.operations.worker_operations import (
     merge_block_metrics,
 )
 from dualgap.protocol.records import Dataset, Version
+from dualgap.rows.summary import estimate_column_count
 from dualgap.rows.value_matches import find_unmatched_values
+from dualgap.runtime.concurrency import run_blocking
 from dualgap.scheduling.holders import NO_HOLDER, HolderIndex
 from dualgap.schema.conditions import ALL_ROWS_QUERY, Conditions, RowQuery
 from dualgap.schema.specification import (
@@ -131,9 +133,11 @@ async def evaluate_dataset(
         group_index = names.index(group_column) if group_column in names else None
         block_query = BlockQuery(row_filter, group_column is not None, group_index)
         query_indices += [queries.setdefault(block_query, len(queries))] * len(block_list.blocks)
+    weight_count = await estimate_weight_count(blobs, version)
+    column_count = await run_blocking(estimate_column_count, [item.summary for item in partitions])
     split_size = max(
         math.ceil(sum(map(measure_block, blocks)) / len(workers)),
-        MIN_SPLIT_SIZE_PER_WEIGHT * await estimate_weight_count(blobs, version),
+        MIN_SPLIT_SIZE_PER_WEIGHT * weight_count,
         SCAN_BATCH_SIZE,
     )
     splits, holders = _split_by_holder(blocks, split_size, workers, cached_keys or {})
@@ -145,6 +149,9 @@ async def evaluate_dataset(
             index.class_labels,
             tuple(queries),
             tuple(query_indices[block.block_id] for block in split),
+            index.feature_count,
+            weight_count,
+            column_count,
         )
         for split in splits
     ]

@@ -3,6 +3,7 @@
 It selects the rows and applies the window with the code that loads and scans the blocks of a job.
 """
 
+import math
 from collections.abc import Sequence
 from functools import partial
 from itertools import chain, groupby
@@ -15,8 +16,12 @@ from dualgap.model.group_metrics import GroupSums
 from dualgap.model.linear_model import Model
 from dualgap.model.metrics import DEFAULT_BIN_COUNT, MetricSums, sum_checked_metrics
 from dualgap.operations.block_groups import (
+    READ_BYTE_COUNT,
     BlockSource,
+    ReserveMemory,
+    estimate_decoded_bytes,
     map_packed_blocks,
+    reserve_nothing,
     split_blocks,
 )
 from dualgap.operations.worker_operations import (
@@ -34,10 +39,15 @@ from dualgap.runtime.concurrency import run_blocking
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock
 from dualgap.solver.local.margins import compute_margins
+from dualgap.storage.stored_blocks import MIN_DECODED_ROW_BYTES
 from dualgap.training.manifest import Block
+from dualgap.training.memory import FeatureCounts, estimate_model_bytes, estimate_numbering_bytes
 
-# Each batch looks up the weights of its distinct features, and keeps 24 bytes for each row.
-BATCH_BYTE_COUNT = 2**28
+# Each batch looks up the weights of its distinct features. It has at most this stored size, and
+# this fraction of the worker's memory.
+BATCH_BYTE_COUNT, BATCH_MEMORY_FRACTION = 2**28, 1 / 12
+# A margin, a label, a weight and a group; and the weight of a feature.
+BYTES_PER_ROW, BYTES_PER_COLUMN = 32, 8
 # The arrays of this many rows fit in the cache, and far exceed their histogram.
 PART_ROW_COUNT = 2**16
 # Each group of a part has a fixed cost.
@@ -54,16 +64,26 @@ class _SelectedRun(NamedTuple):
 
 
 async def evaluate_blocks(
-    models: ModelCache, source: BlockSource, threads: Threads, request: EvaluateVersion
+    models: ModelCache,
+    source: BlockSource,
+    threads: Threads,
+    request: EvaluateVersion,
+    reserve_memory: ReserveMemory = reserve_nothing,
+    memory_byte_count: float = math.inf,
 ) -> BlockMetrics:
     block_ids = (block.block_id for block in request.blocks)
     select_runs = partial(
         _select_runs, request.queries, dict(zip(block_ids, request.query_indices, strict=True))
     )
-    async with models.open_model(request.version) as model:
+    size = max(1, int(min(BATCH_BYTE_COUNT, BATCH_MEMORY_FRACTION * memory_byte_count)))
+    batches = split_blocks(request.blocks, size, BYTES_PER_ROW)
+    byte_count = estimate_model_bytes(request.feature_count, request.weight_count) + max(
+        (_estimate_batch_bytes(request, batch, threads.count) for batch in batches), default=0
+    )
+    async with reserve_memory(byte_count), models.open_model(request.version) as model:
         await run_blocking(lambda: model.penalty)  # Otherwise each thread would compute it.
         total = BlockMetrics(model.metadata, MetricSums())
-        for blocks in split_blocks(request.blocks, BATCH_BYTE_COUNT):
+        for blocks in batches:
             runs = await map_packed_blocks(select_runs, source, blocks, threads.count + 1)
             matches = tuple(chain.from_iterable(run.value_matches for run in runs))
             parts = [total, BlockMetrics(model.metadata, MetricSums(), value_matches=matches)]
@@ -72,6 +92,23 @@ async def evaluate_blocks(
                 parts += await run_blocking(_sum_runs, model, runs, is_sampled, threads)
             total = await run_blocking(merge_block_metrics, parts)
     return total
+
+
+def _estimate_batch_bytes(
+    request: EvaluateVersion, blocks: list[Block], thread_count: int
+) -> float:
+    """The rows are on the heap if they are filtered, or if the cache lacks them."""
+    references = [block.reference for block in blocks]
+    stored_bytes = sum(item.location.length for item in references)
+    row_count = sum(item.row_count for item in references)
+    nonzero_count = sum(item.nonzero_count for item in references)
+    counts = FeatureCounts(min(request.column_count, nonzero_count), 0, nonzero_count)
+    byte_count = stored_bytes + BYTES_PER_ROW * row_count + BYTES_PER_COLUMN * counts.column_count
+    if any(query.row_filter != ALL_ROWS for query in request.queries):
+        size = max(stored_bytes, MIN_DECODED_ROW_BYTES * row_count)
+        fraction = min(1, (thread_count + 1) * READ_BYTE_COUNT / size)
+        byte_count += fraction * estimate_decoded_bytes(row_count, nonzero_count)
+    return byte_count + estimate_numbering_bytes(request.feature_count, counts)
 
 
 def _select_runs(

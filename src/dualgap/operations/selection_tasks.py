@@ -23,7 +23,13 @@ from dualgap.errors import UnavailableError
 from dualgap.ingest.importer import join_summaries, retry_put
 from dualgap.membership.heartbeats import GetIdentity
 from dualgap.node.context import NodeContext
-from dualgap.operations.block_groups import READ_TIMEOUT, read_stored_blocks, split_blocks
+from dualgap.operations.block_groups import (
+    READ_TIMEOUT,
+    ReserveMemory,
+    estimate_decoded_bytes,
+    read_stored_blocks,
+    split_blocks,
+)
 from dualgap.protocol.records import BlockList, BlockReference
 from dualgap.rows.blocks import split_into_blocks
 from dualgap.rows.packed.dictionary import Dictionary
@@ -55,7 +61,12 @@ from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest, compute_digest
 from dualgap.storage.records import EncodedRecord
-from dualgap.storage.stored_blocks import BlockReader, StoredBlock, verify_afterwards
+from dualgap.storage.stored_blocks import (
+    MIN_DECODED_ROW_BYTES,
+    BlockReader,
+    StoredBlock,
+    verify_afterwards,
+)
 from dualgap.training.manifest import Block, compute_block_key
 from dualgap.transport.calls import Network, Request
 
@@ -142,7 +153,14 @@ class _SelectedBatch(NamedTuple):
 
 
 class SelectionTasks:
-    def __init__(self, context: NodeContext, blobs: BlobClient, cache: BlockCache) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        blobs: BlobClient,
+        cache: BlockCache,
+        reserve_memory: ReserveMemory,
+    ) -> None:
+        self.reserve_memory = reserve_memory
         self.blobs, self.reader, self._cache = blobs, BlockReader(blobs), cache
         self._address = context.address
         self._call_count = max(MIN_CALL_COUNT, CALLS_PER_THREAD * context.thread_count)
@@ -151,9 +169,12 @@ class SelectionTasks:
         self.batch_window = SendWindow(int(BATCH_MEMORY_FRACTION * memory) if memory else 2**30)
 
     async def filter_blocks(self, request: FilterBlocks) -> FilteredBlocks:
-        stored = await read_stored_blocks(self._cache, request.blocks)
-        async with verify_afterwards([item.reference.location for item in request.blocks], stored):
-            return await run_blocking(_filter_blocks, request, stored)
+        locations = [block.reference.location for block in request.blocks]
+        run_bytes = max(map(_estimate_run_bytes, _split_runs(request.blocks)))
+        async with self.reserve_memory(run_bytes + sum(item.length for item in locations)):
+            stored = await read_stored_blocks(self._cache, request.blocks)
+            async with verify_afterwards(locations, stored):
+                return await run_blocking(_filter_blocks, request, stored)
 
     async def select_partitions(self, request: SelectPartitions) -> list[SelectedRows]:
         select_partition = _PartitionSelector(self, request, self._address).select_partition
@@ -196,7 +217,10 @@ class _PartitionSelector:
             conditions = ConditionList(row_filter.conditions)
             conditions_blob = EncodedRecord.create(conditions).digest
             arguments = extracts, row_filter, conditions_blob, dictionary
-            selected = await run_blocking(_join_matches, blocks, matches, *arguments)
+            pairs = zip(blocks, chain(*(item.counts for item in matches)), strict=True)
+            copied = (count for block, count in pairs if not _is_referenced(block, count[0]))
+            async with self._tasks.reserve_memory(sum(starmap(estimate_decoded_bytes, copied))):
+                selected = await run_blocking(_join_matches, blocks, matches, *arguments)
             if any(reference.conditions_blob for reference in selected.references):
                 await self._put_once(conditions_blob, partial(self._blobs.put_record, conditions))
             if selected.segment:
@@ -276,12 +300,21 @@ def _is_referenced(block: Block, selected_count: int) -> bool:
     return MAX_READ_AMPLIFICATION * selected_count >= block.reference.row_count
 
 
+def _split_runs(blocks: Sequence[Block]) -> list[list[Block]]:
+    return split_blocks(blocks, RUN_BYTE_COUNT, MIN_DECODED_ROW_BYTES)
+
+
+def _estimate_run_bytes(blocks: Sequence[Block]) -> int:
+    references = (block.reference for block in blocks)
+    return sum(estimate_decoded_bytes(item.row_count, item.nonzero_count) for item in references)
+
+
 def _filter_blocks(request: FilterBlocks, stored: Sequence[StoredBlock]) -> FilteredBlocks:
     dictionary, contents = stored[0].dictionary, (item.content for item in stored)
     assert dictionary  # Only blocks of format 4 have extra columns.
     row_filters = request.row_filters
     result = FilteredBlocks([FilterMatches([], [], []) for _ in row_filters], {})
-    for run in split_blocks(request.blocks, RUN_BYTE_COUNT):
+    for run in _split_runs(request.blocks):
         rows, counts = decode_matches([*islice(contents, len(run))], dictionary, row_filters)
         positions = np.repeat(np.arange(len(run)), counts)
         lengths = np.diff(rows.binary_offsets + rows.valued_offsets)

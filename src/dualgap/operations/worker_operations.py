@@ -45,7 +45,8 @@ class BlockQuery(msgspec.Struct, frozen=True):
 class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
     """class_labels are the dataset's, whose coding of negatives may differ from the model's.
 
-    query_indices has an index into queries for each block.
+    query_indices has an index into queries for each block. The last fields size its memory: the
+    model's feature_count and nonzero weights, and the distinct features of the dataset.
     """
 
     has_idle_timeout = True
@@ -56,6 +57,9 @@ class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
     class_labels: tuple[float, float] | None
     queries: tuple[BlockQuery, ...]
     query_indices: tuple[int, ...]
+    feature_count: int = 0
+    weight_count: int = 0
+    column_count: int = 0
 
 
 class SumLosses(Request[float | None], frozen=True):

@@ -125,6 +125,13 @@ def estimate_column_count(summaries: Sequence[RowSummary]) -> int:
     return round(min(estimate_distinct_count(sketch), feature_count, nonzero_count))
 
 
+def estimate_valued_column_count(summary: RowSummary) -> int:
+    """Estimate how many features have a value other than 1. Return 0 if that is unknown."""
+    sketch = summary.feature_sketch
+    count = estimate_distinct_count(sketch, is_valued=True) if sketch else 0
+    return round(min(count, estimate_column_count([summary])))
+
+
 def summarize_rows(rows: Rows) -> RowSummary:
     if rows.row_count == 0:
         return merge_summaries([])

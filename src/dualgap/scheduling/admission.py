@@ -36,6 +36,7 @@ class JobDemand(NamedTuple):
     column_count: int
     server_byte_count: float
     previous_ids: frozenset[str] = frozenset()
+    bytes_per_column: float = WORKER_BYTES_PER_COLUMN
 
     def estimate_state_bytes(self, worker_count: int) -> float:
         """Return the duals and features of one of worker_count workers."""
@@ -43,7 +44,7 @@ class JobDemand(NamedTuple):
             self.column_count * worker_count**FEATURE_EXPONENT, self.nonzero_count / worker_count
         )
         dual_bytes = estimate_dual_bytes(self.row_count) / worker_count
-        return float(dual_bytes + WORKER_BYTES_PER_COLUMN * column_count)
+        return float(dual_bytes + self.bytes_per_column * column_count)
 
     def estimate_worker_bytes(self, worker: NodeIdentity, worker_count: int) -> float:
         state_bytes = self.estimate_state_bytes(worker_count)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
+from dualgap.checkpoints.stored_models import ModelCache
 from dualgap.errors import MemoryFullError, UnavailableError
 from dualgap.membership.heartbeats import AttemptId
 from dualgap.node.context import NodeContext
@@ -29,33 +30,51 @@ class _Job:
     """last_states are those of released hosts, which a warm start may continue.
 
     continued_parts are those of the states that a warm start has taken, and that need no retention.
+    awaits_downloads is set while those occupy the memory of a further host.
     """
 
     model: str | None = None
     last_request_id: AttemptId = (0, 0)
     use_time: float = 0.0
     shard_bytes: float = 0.0
+    awaits_downloads: bool = False
     plans: TaskCache[Digest, ShardPlan] = field(default_factory=lambda: TaskCache(1))
     hosts: dict[int, ShardHost] = field(default_factory=dict)
     last_states: dict[int, StoredState] = field(default_factory=dict)
     continued_parts: set[ShardParts] = field(default_factory=set)
 
     def estimate_bytes(self) -> float:
-        return self.shard_bytes * (len(self.hosts) + len(self.last_states))
+        return self.shard_bytes * (len(self.hosts) + len(self.last_states) + self.awaits_downloads)
 
     def release_hosts(self) -> None:
         for index, host in self.hosts.items():
             if host.last_state and host.last_state[0] not in self.continued_parts:
                 self.last_states[index] = host.last_state
-        self.hosts, self.plans = {}, TaskCache(1)
+        self.hosts, self.plans, self.awaits_downloads = {}, TaskCache(1), False
 
 
 class JobShards:
     """A stopped job's last states stay while there is room, and until its model's next job."""
 
-    def __init__(self, context: NodeContext, link: LeaderLink, models: ModelService) -> None:
-        self._context, self._link, self._models = context, link, models
+    def __init__(
+        self, context: NodeContext, link: LeaderLink, models: ModelService, downloads: ModelCache
+    ) -> None:
+        self._context, self._link, self._models, self._downloads = context, link, models, downloads
         self._jobs: dict[Digest, _Job] = {}
+
+    def make_room(self, byte_count: int) -> bool:
+        """Return whether downloads may have byte_count beside the running jobs."""
+        stopped, available = self._list_stopped_jobs(), self._context.memory_byte_count
+        running = (job for plan, job in self._jobs.items() if plan not in stopped)
+        required = byte_count + sum(job.estimate_bytes() for job in running)
+        if available and required > available:
+            return False
+        cached = self._models.sets.byte_count + sum(
+            job.estimate_bytes() for job in stopped.values()
+        )
+        if available and required + cached > available:
+            self._evict_caches(stopped, required)
+        return True
 
     async def release_idle_hosts(self) -> None:
         while True:
@@ -131,12 +150,10 @@ class JobShards:
     def _reserve_memory(self, job: _Job, attempt_id: AttemptId) -> None:
         """Make room for a host of job: evict stopped jobs, then a host that has moved, or raise."""
         available, stopped = self._context.memory_byte_count, self._list_stopped_jobs()
-        sets = self._models.sets
-        sizes = {plan: item.estimate_bytes() for plan, item in stopped.items() if item is not job}
-        running = [item for plan, item in self._jobs.items() if plan not in sizes]
+        stopped = {plan: item for plan, item in stopped.items() if item is not job}
+        running = [item for plan, item in self._jobs.items() if plan not in stopped]
+        job.awaits_downloads = False
         required = job.shard_bytes + sum(item.estimate_bytes() for item in running)
-        for plan in select_evicted_jobs(sizes, required + sets.byte_count, available):
-            del self._jobs[plan]
         if job.hosts and available and required > available:
             index = min(job.hosts, key=lambda index: job.hosts[index].last_request_id)
             if job.hosts[index].last_request_id < attempt_id:
@@ -144,4 +161,17 @@ class JobShards:
                 required -= job.shard_bytes
         owner = f"server {self._context.node_id} has"
         require_memory(required, available, "the assigned shards", owner, MemoryFullError)
-        sets.capacity = compute_set_capacity(available, required)
+        if available and required + self._downloads.byte_count > available:
+            self._downloads.evict_idle_models()
+            if required + self._downloads.byte_count > available:
+                job.awaits_downloads = True
+                raise MemoryFullError(f"downloads of models use the memory that {owner} for shards")
+        self._evict_caches(stopped, required + self._downloads.byte_count)
+
+    def _evict_caches(self, stopped: dict[Digest, _Job], required: float) -> None:
+        """Leave required bytes beside the stopped jobs and the feature sets."""
+        available, sets = self._context.memory_byte_count, self._models.sets
+        sets.set_capacity(compute_set_capacity(available, required))
+        sizes = {plan: job.estimate_bytes() for plan, job in stopped.items()}
+        for plan in select_evicted_jobs(sizes, required + sets.byte_count, available):
+            del self._jobs[plan]

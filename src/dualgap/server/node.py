@@ -59,11 +59,11 @@ class Server:
             self._link.blobs,
             self._link.read_known_records,
         )
-        self.model_files = ModelFiles(self._link)
+        self.model_files = ModelFiles(self._link, lambda size: self._shards.make_room(size))
         self._weight_changes = WeightChangeService(context, self.blobs)
         self._verified = asyncio.Event()
         self.models = ModelService(context, self._link.blobs)
-        self._shards = JobShards(context, self._link, self.models)
+        self._shards = JobShards(context, self._link, self.models, self.model_files.models)
         shard_handlers: dict[Any, _Handler] = {
             PullBase: ShardHost.pull_base,
             PullModel: ShardHost.pull_model,

@@ -18,6 +18,7 @@ from dualgap.rows.summary import (
     MIN_LARGE_VALUE,
     RowSummary,
     estimate_column_count,
+    estimate_valued_column_count,
     get_square_sum,
 )
 from dualgap.solver.kernels.fixed_point import (
@@ -90,7 +91,8 @@ class Problem(msgspec.Struct, frozen=True):
 
     sketched_column_count estimates how many features occur. scale_rounding_limit is that of
     create_columns. The limits in the column sums and in a DualRepair are those of the row weights
-    truncated to limit_bits. Releases before 0.4.0 set none of the last four fields.
+    truncated to limit_bits. Releases before 0.4.0 set none of those four fields.
+    valued_column_count estimates how many features have a value other than 1, or is 0 if unknown.
     """
 
     objective: Objective
@@ -121,6 +123,7 @@ class Problem(msgspec.Struct, frozen=True):
     stripe_bits: int = 0
     scale_rounding_limit: float = 0.0
     limit_bits: int = FLOAT_BITS
+    valued_column_count: int = 0
 
     @property
     def layout(self) -> ShardLayout:
@@ -287,6 +290,7 @@ def create_problem(
         solution_norms=solution_norms,
         tolerance_fraction=tolerance_fraction,
         sketched_column_count=column_count,
+        valued_column_count=estimate_valued_column_count(summary),
         stripe_bits=layout.stripe_bits,
         limit_bits=_LIMIT_BITS,
         scale_rounding_limit=_MAX_ROUNDED_ROW_COUNT * mean_weight,

@@ -29,6 +29,8 @@ from dualgap.storage.file_maps import find_map
 from dualgap.storage.range_stream import create_whole_range
 
 MAX_CACHED_DICTIONARY_COUNT, MAX_CACHED_CONDITION_LIST_COUNT = 64, 64
+# A batch that is decoded has no more rows than if each had this stored size.
+MIN_DECODED_ROW_BYTES = 32
 
 
 class StoredBlock(NamedTuple):

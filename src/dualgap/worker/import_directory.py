@@ -28,6 +28,7 @@ from dualgap.ingest.parser_pool import (
 )
 from dualgap.lake.tables import find_table_format
 from dualgap.node.context import NodeContext
+from dualgap.operations.block_groups import ReserveMemory, reserve_nothing
 from dualgap.operations.import_requests import (
     ChunkedListing,
     DescribeWorkerFiles,
@@ -53,7 +54,13 @@ LARGE_PART_BYTE_COUNT = 2**28
 class ImportDirectory:
     """Files are parsed in other processes, which leaves the GIL to the worker's own rows."""
 
-    def __init__(self, context: NodeContext, blobs: BlobClient) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        blobs: BlobClient,
+        reserve_memory: ReserveMemory = reserve_nothing,
+    ) -> None:
+        self._reserve_memory = reserve_memory
         directory = context.import_directory
         self._directory = None if directory is None else parse_location(directory)
         self._context = context
@@ -149,7 +156,8 @@ class ImportDirectory:
         Hashing has its own processes, because it waits for the disk while a parser computes.
         """
         assert self._context.fork_parser is not None
-        pool = ParserPool(self._context.thread_count, self._context.fork_parser)
+        memory = self._reserve_memory, self._context.memory_byte_count or math.inf
+        pool = ParserPool(self._context.thread_count, self._context.fork_parser, *memory)
         self._operation_count += 1
         try:
             yield self._pools.setdefault(is_hashing, pool)

@@ -72,6 +72,7 @@ class WorkerJob:
         self._results: RecentResults = {}
         self._context, self._blobs, self._store, self._exchange = context, blobs, store, exchange
         self._problem = problem
+        store.start_job(problem)
         self._blocks: dict[int, Block] = {}
         self._selection = Selection([], {})
         self._sending_seconds = 0.0
@@ -250,7 +251,14 @@ class WorkerJob:
 
         A load can change the feature sets during a pull, which is then repeated for the changes.
         """
+        if not self._has_model(control.request):  # Other steps number the features for their pull.
+            await self._store.require_step_memory()
+            async with self._store.lock:
+                if self._store.has_blocks(selected):
+                    await self._store.run_solver(WorkerSolver.prepare_scan, step)
+            timer.end_phase("decode")
         while True:
+            await self._store.require_step_memory()
             timer.end_phase("pull")
             async with self._store.lock:
                 if not self._store.has_blocks(selected):
@@ -305,6 +313,7 @@ class WorkerJob:
         sets: Sequence[FeatureSet] = [item.features for item in updates or () if item.features]
         # Loads may have changed the sets of a pass. Small ones are not worth a thread switch.
         if not sets or is_large(sets):
+            await store.require_step_memory()
             async with store.lock:
                 if not store.has_blocks(selected):
                     return
@@ -316,6 +325,7 @@ class WorkerJob:
             await gather_results([prefetch, self._prepare_rows(selected)])
 
     async def _prepare_rows(self, selected: Selection) -> None:
+        await self._store.require_step_memory()
         async with self._store.lock:
             if selected.items and self._store.has_blocks(selected):
                 await self._store.run_solver(
@@ -329,6 +339,7 @@ class WorkerJob:
         change_scale: float,
         models: Models,
     ) -> None:
+        await self._store.require_step_memory()
         async with self._store.lock:
             if self._store.has_blocks(selected):
                 arguments = self._problem, models, selected.items, last_updates, change_scale

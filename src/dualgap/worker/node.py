@@ -25,6 +25,7 @@ from dualgap.storage.blob_messages import AreBlobsReachable
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.cache_files import MappingDisk
 from dualgap.storage.digests import Digest
+from dualgap.training.memory import ROW_RETENTION_SECONDS
 from dualgap.training.messages import (
     CacheBlocks,
     CancelTask,
@@ -46,8 +47,6 @@ from dualgap.worker.open_blocks import READ_TIMEOUT
 from dualgap.worker.operations import add_operation_handlers
 from dualgap.worker.shared_rows import SharedRows
 
-# An idle worker keeps its rows in memory for this long, which covers retraining every few hours.
-ROW_RETENTION_SECONDS = 12 * 3600.0
 # A preempted instance or a Kubernetes pod has at least 30 s after SIGTERM.
 HANDOVER_TIMEOUT = 20
 
@@ -99,6 +98,9 @@ class Worker:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(HANDOVER_TIMEOUT):
                 await self._link.wait_until_unneeded()
+
+    def get_reserved_bytes(self) -> int:
+        return self._rows.operations.byte_count
 
     def _release_segments(self, segments: set[Digest]) -> None:
         blocks = ChainMap(

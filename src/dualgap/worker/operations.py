@@ -40,7 +40,7 @@ from dualgap.runtime.concurrency import (
 )
 from dualgap.solver.certificate.audit import ShardAudit
 from dualgap.solver.kernels.threads import Threads
-from dualgap.training.memory import MAX_MEMORY_FRACTION
+from dualgap.training.memory import MODEL_MEMORY_FRACTION
 from dualgap.transport.calls import Access, Network
 from dualgap.worker.import_directory import ImportDirectory
 from dualgap.worker.shared_rows import SharedRows
@@ -63,15 +63,17 @@ def add_operation_handlers(
         )
 
     blobs, block_cache, operations = link.blobs, shared.cache, PolledOperations()
-    files = ImportDirectory(context, blobs)
-    models = ModelCache(blobs, context.memory_byte_count, 1 - MAX_MEMORY_FRACTION)
+    models = ModelCache(blobs, context.memory_byte_count, MODEL_MEMORY_FRACTION)
+    reserve_memory = shared.operations.reserve_memory
+    files = ImportDirectory(context, blobs, reserve_memory)
     audits = AuditTasks(
         blobs,
         block_cache,
         models,
         context.thread_count,
-        shared.suspend_copies,
+        reserve_memory,
         shared.open_blocks.packed_blocks,
+        shared.find_feature_counts,
     )
     handlers: dict[Any, _Handler] = {
         DescribeWorkerFiles: files.describe_files,
@@ -80,7 +82,12 @@ def add_operation_handlers(
         ImportWorkerFile: files.import_file,
         ImportWorkerPart: files.import_part,
         EvaluateVersion: partial(
-            evaluate_blocks, models, block_cache, Threads(context.thread_count)
+            evaluate_blocks,
+            models,
+            block_cache,
+            Threads(context.thread_count),
+            reserve_memory=reserve_memory,
+            memory_byte_count=shared.memory_byte_count,
         ),
         SumLosses: audits.sum_losses,
         AuditShard: partial(_audit_shard, context.network, audits),
@@ -93,7 +100,7 @@ def add_operation_handlers(
         return listing and listing.select_chunks(request.requested_digests)
 
     context.router.add_handler(ListWorkerFiles, poll_listing, Access.OPERATOR)
-    selections = SelectionTasks(context, blobs, block_cache)
+    selections = SelectionTasks(context, blobs, block_cache, reserve_memory)
 
     async def filter_blocks(request: FilterBlocks) -> Any:
         return await link.run_with_current_servers(partial(selections.filter_blocks, request))

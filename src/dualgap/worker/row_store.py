@@ -25,10 +25,17 @@ from dualgap.solver.local.compact_duals import (
 )
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import WorkerSolver
+from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.training.manifest import Block, DualGroup, select_block
-from dualgap.training.memory import WORKER_BYTES_PER_COLUMN, estimate_dual_bytes, require_memory
+from dualgap.training.memory import (
+    FeatureCounts,
+    estimate_dual_bytes,
+    estimate_feature_bytes,
+    get_record_bytes,
+    require_memory,
+)
 from dualgap.worker.free_memory import trim_heap
 from dualgap.worker.open_blocks import READ_TIMEOUT, count_stored_bytes
 from dualgap.worker.shared_rows import SharedRows
@@ -36,6 +43,8 @@ from dualgap.worker.shared_rows import SharedRows
 logger = logging.getLogger(__name__)
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
+# Fewer rows have more features per row, so a load after a refusal assumes this multiple of them.
+REFUSED_FEATURE_FACTOR = 1.1
 
 
 class Selection:
@@ -58,6 +67,7 @@ class RowStore:
     So a load never waits for a step, and the rows of an import do not enlarge a job's numbering.
     A later job on mostly the same rows takes over the store. row_count and byte_count include
     loading_blocks. has_stopped tells whether the store may be evicted, which calls on_close.
+    has_copies is set while the solver may have ranked copies.
     """
 
     def __init__(self, context: NodeContext, blobs: BlobClient, shared: SharedRows) -> None:
@@ -65,7 +75,13 @@ class RowStore:
         self.lock = asyncio.Lock()
         self.blocks: dict[int, Block] = {}
         self.loading_blocks: dict[int, Block] = {}
-        self.row_count = self.byte_count = self.feature_count = 0
+        self.row_count = self.byte_count = 0
+        self.feature_counts, self.feature_bytes = FeatureCounts(), 0.0
+        self._problem: Problem | None = None
+        # The bytes of the features of each row, if the job's features have exceeded the memory.
+        self._refused_row_bytes = 0.0
+        self._expected_bytes = 0.0  # The feature_bytes after the next numbering, if it has none.
+        self._has_records = self.has_copies = self._has_grown = self._has_removed_rows = False
         self.open_blocks = shared.open_blocks
         self.has_stopped: Callable[[], bool] = lambda: False
         self.on_close: Callable[[], None] = lambda: None
@@ -79,9 +95,17 @@ class RowStore:
     def create_temporary_store(self) -> "RowStore":
         """Return an empty store with its own threads, and the remaining memory."""
         shared = self._shared
-        remaining = max(1, shared.memory_byte_count - self._estimate_required_bytes())
-        rows = SharedRows(shared.cache, shared.thread_count, remaining)
+        used = shared.estimate_required_bytes() + shared.operations.byte_count
+        used += sum(store.byte_count for store in shared.stores if store.has_copies)
+        rows = SharedRows(
+            shared.cache, shared.thread_count, max(1, shared.memory_byte_count - used)
+        )
         return RowStore(self._context, self._blobs, rows)
+
+    def start_job(self, problem: Problem) -> None:
+        self._problem, self._refused_row_bytes, size = problem, 0.0, self.feature_bytes
+        self._set_feature_counts(self.feature_counts)
+        self._has_grown |= self.feature_bytes > size
 
     def close(self) -> None:
         """Release everything. A running call keeps its solver until it returns."""
@@ -95,12 +119,53 @@ class RowStore:
     def discard_rows(self) -> None:
         """Have the next load of any job verify them again. No call may be running."""
         self.open_blocks.close_blocks(self.blocks)
-        self._solver, self.feature_count = None, 0
+        self._discard_solver()
         self._set_blocks({})
 
-    def estimate_bytes(self) -> int:
-        state_bytes = WORKER_BYTES_PER_COLUMN * self.feature_count
-        return state_bytes + estimate_dual_bytes(self.row_count) + self.byte_count
+    def estimate_bytes(self) -> float:
+        return self.estimate_state_bytes() + self.byte_count
+
+    def estimate_state_bytes(self) -> float:
+        """Return the memory of the duals and the features in a step."""
+        refused_bytes = self._refused_row_bytes * self.row_count
+        feature_bytes = max(self.feature_bytes or self._expected_bytes, refused_bytes)
+        return estimate_dual_bytes(self.row_count) + feature_bytes
+
+    def estimate_held_bytes(self) -> float:
+        """Like estimate_state_bytes, without what release_memory or discard_solver has freed."""
+        if self.lock.locked() or not self._problem:
+            return self.estimate_state_bytes()
+        record_count = (not self._has_records) * self.feature_counts.column_count
+        feature_bytes = max(
+            0.0, self.feature_bytes - get_record_bytes(self._problem) * record_count
+        )
+        return estimate_dual_bytes(self.row_count) + feature_bytes
+
+    async def require_step_memory(self) -> None:
+        """Precedes each call that numbers the features or allocates their state.
+
+        Raises MemoryFullError if they do not fit, after which a load accepts fewer rows.
+        """
+        shared = self._shared
+        if self._has_grown:
+            self._has_grown = False
+            shared.evict_stopped_jobs()
+        if self.feature_bytes and shared.estimate_required_bytes() > shared.memory_byte_count:
+            async with self.lock:
+                try:
+                    self._require_memory()
+                except MemoryFullError:
+                    if not self._has_removed_rows:  # Otherwise a new numbering may fit.
+                        row_bytes = self.feature_bytes / max(1, self.row_count)
+                        self._refused_row_bytes = REFUSED_FEATURE_FACTOR * row_bytes
+                    self.discard_rows()
+                    raise
+        if shared.operations.byte_count and self._problem and not self.feature_bytes:
+            # Any features need this much to be counted.
+            counts = FeatureCounts(0, 0, self._count_nonzeros())
+            byte_count = estimate_feature_bytes(self._problem, counts, self.threads.count)
+            self._expected_bytes = max(self._expected_bytes, byte_count)
+        await shared.operations.wait_for_operations()
 
     def has_blocks(self, selected: Selection) -> bool:
         """blocks is only ever replaced, so an earlier result holds until then."""
@@ -122,7 +187,7 @@ class RowStore:
         Unless function returns, the solver and its rows are discarded, so that the next load
         verifies them again. A cancellation does not interrupt function, but it hides an exception.
         """
-        self._solver = self._solver or WorkerSolver(self.threads, self._shared.can_copy_rows)
+        self._solver = self._solver or WorkerSolver(self.threads, self._allow_copies)
         if len(self._solver.blocks) < len(self.blocks):
             keys = (key for key in self.blocks if key not in self._solver.blocks)
             self._solver.add_blocks({key: self._packed_blocks[key] for key in keys})
@@ -142,26 +207,38 @@ class RowStore:
             return result
 
         try:
+            self._has_records = True
             result = await run_blocking(call_function)
         except BaseException as error:
             if not has_returned:
                 self.discard_rows()
                 logger.warning("solver_state_discarded error=%r", error)
             raise
-        if (feature_count := self.count_features()) != self.feature_count:
-            self.feature_count = feature_count
+        self.has_copies = self._solver is not None and self._solver.has_copies()
+        counts = self.count_features(), self._solver.count_valued_features() if self._solver else 0
+        if counts != self.feature_counts[:2]:
+            self._set_feature_counts(FeatureCounts(*counts, self._count_nonzeros()))
             self._shared.evict_stopped_jobs()
         return result
 
-    async def release_memory(self) -> None:
-        async with self.lock:
-            if self._solver:
-                await self.run_solver(WorkerSolver.release_memory)
+    async def release_memory(self, releases_records: bool) -> None:
+        """Free the ranked copies, after any running call."""
+        if self.has_copies or (releases_records and self._has_records):
+            async with self.lock:
+                if self._solver:
+                    method = (
+                        WorkerSolver.release_memory
+                        if releases_records
+                        else WorkerSolver.discard_copies
+                    )
+                    await self.run_solver(method)
+                self._has_records = not releases_records
 
     def discard_copies(self) -> None:
         """A solver that is in use keeps them until its next step."""
         if self._solver and not self.lock.locked():
             self._solver.discard_copies()
+            self.has_copies = False
 
     async def use_idle_time(self, is_awaited: Callable[[], bool]) -> None:
         """is_awaited is called in other threads. A failure only discards the solver."""
@@ -170,9 +247,12 @@ class RowStore:
                 with contextlib.suppress(Exception):
                     await self.run_solver(WorkerSolver.use_idle_time, is_awaited)
 
-    async def discard_solver(self) -> None:
+    async def discard_solver(self, keeps_demand: bool = False) -> None:
+        """With keeps_demand, the next step waits for the memory of the same features."""
         async with self.lock:
-            self._solver, self.feature_count = None, 0
+            expected_bytes = keeps_demand * (self.feature_bytes or self._expected_bytes)
+            self._discard_solver()
+            self._expected_bytes = expected_bytes
 
     async def release_blocks(self, is_released: Callable[[int], bool]) -> None:
         """Release the rows and duals of the selected keys. Their files stay in the cache."""
@@ -198,7 +278,7 @@ class RowStore:
         self, added: dict[int, Block], owned_blocks: Iterable[Block] | None
     ) -> int:
         def lacks_memory() -> bool:
-            return self._estimate_required_bytes() > self._shared.memory_byte_count
+            return self._shared.estimate_required_bytes() > self._shared.memory_byte_count
 
         if self not in self._shared.stores:
             raise UnavailableError("the state of this job was evicted")
@@ -311,8 +391,9 @@ class RowStore:
             )
             self._shared.close_unused_blocks(keys)
             if not self.blocks:
-                self._solver, self.feature_count = None, 0
+                self._discard_solver()
             elif self._solver and (keys := [key for key in keys if key in self._solver.blocks]):
+                self._has_removed_rows = True
                 await self.run_solver(WorkerSolver.remove_blocks, keys)
 
     def _set_blocks(self, blocks: dict[int, Block]) -> None:
@@ -324,20 +405,32 @@ class RowStore:
         self.row_count = sum(block.reference.row_count for block in blocks)
         self.byte_count = count_stored_bytes(blocks)
 
-    def _estimate_required_bytes(self) -> int:
-        """Return the memory of the running jobs that streaming cannot reduce."""
-        stores = (store for store in self._shared.stores if not store.has_stopped())
-        row_count = sum(store.row_count for store in stores)
-        return estimate_dual_bytes(row_count) + self.open_blocks.heap_byte_count
+    def _count_nonzeros(self) -> int:
+        return sum(block.reference.nonzero_count for block in self.blocks.values())
+
+    def _allow_copies(self) -> bool:
+        is_allowed = self._shared.can_copy_rows()
+        self.has_copies |= is_allowed
+        return is_allowed
+
+    def _discard_solver(self) -> None:
+        self._solver, self.has_copies, self._has_removed_rows = None, False, False
+        self._set_feature_counts(FeatureCounts())
+        self._expected_bytes = 0.0
+
+    def _set_feature_counts(self, counts: FeatureCounts) -> None:
+        self.feature_counts, self.feature_bytes, problem = counts, 0.0, self._problem
+        if problem:
+            self.feature_bytes = estimate_feature_bytes(problem, counts, self.threads.count)
 
     def _require_memory(self) -> None:
-        subject = "the duals of the assigned rows, and those rows that its disk cannot hold,"
+        subject = "the assigned rows' duals and features, and the rows that its disk cannot hold,"
         shared, owner = self._shared, f"worker {self._context.node_id} has"
-        if self._estimate_required_bytes() > shared.memory_byte_count:
+        if shared.estimate_required_bytes() > shared.memory_byte_count:
             for store in [
                 item for item in shared.stores if item is not self and item.has_stopped()
             ]:
                 store.close()
             shared.close_unused_blocks(self.open_blocks.blocks)
-        sizes = self._estimate_required_bytes(), shared.memory_byte_count
+        sizes = shared.estimate_required_bytes(), shared.memory_byte_count
         require_memory(*sizes, subject, owner, MemoryFullError)

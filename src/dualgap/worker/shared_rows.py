@@ -1,18 +1,19 @@
 """A worker's open blocks and its memory, which the row stores of all jobs share."""
 
-import contextlib
 import math
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING
 
 from dualgap.storage.block_cache import BlockCache
 from dualgap.training.manifest import Block
 from dualgap.training.memory import (
     MAX_RESIDENT_FRACTION,
+    FeatureCounts,
     compute_resident_bytes,
     select_evicted_jobs,
 )
 from dualgap.worker.open_blocks import READ_TIMEOUT, OpenBlocks, count_stored_bytes
+from dualgap.worker.operation_memory import OperationMemory
 
 if TYPE_CHECKING:
     from dualgap.worker.row_store import RowStore
@@ -33,7 +34,9 @@ class SharedRows:
         self.memory_byte_count = memory_byte_count or math.inf
         self.open_blocks = OpenBlocks(cache, thread_count, self._compute_resident_bytes)
         self.stores: list[RowStore] = []
-        self._suspension_count = 0
+        self.operations = OperationMemory(
+            self._compute_spare_bytes, self._get_free_bytes, self._make_room
+        )
 
     async def preload_rows(self, blocks: Sequence[Block]) -> int:
         """Open the rows of an import. Those that would crowd the memory only go to the disk."""
@@ -72,23 +75,61 @@ class SharedRows:
         self.open_blocks.limit_resident_blocks()
 
     def can_copy_rows(self) -> bool:
-        return self._has_spare_memory() and not self._suspension_count
+        return self._has_spare_memory() and self._can_keep_copies()
 
-    @contextlib.asynccontextmanager
-    async def suspend_copies(self, byte_count: float = math.inf) -> AsyncIterator[None]:
-        """The solvers make no ranked copy until the context ends.
+    def estimate_required_bytes(self) -> float:
+        """Return the memory of the running jobs that streaming cannot reduce."""
+        stores = (store for store in self.stores if not store.has_stopped())
+        state_bytes = sum(store.estimate_state_bytes() for store in stores)
+        return state_bytes + self.open_blocks.heap_byte_count
 
-        They free their records and copies, unless byte_count more bytes fit beside those.
-        """
-        self._suspension_count += 1
-        try:
-            byte_count += sum(store.estimate_bytes() + store.byte_count for store in self.stores)
-            if byte_count >= MAX_RESIDENT_FRACTION * self.memory_byte_count:
-                for store in list(self.stores):
-                    await store.release_memory()
-            yield
-        finally:
-            self._suspension_count -= 1
+    def find_feature_counts(self, blocks: Sequence[Block]) -> FeatureCounts | None:
+        """Return those of a job that has most of blocks."""
+        for store in self.stores:
+            count = sum(block.key in store.blocks for block in blocks)
+            if store.feature_counts.column_count and 2 * count > len(blocks):
+                return store.feature_counts
+        return None
+
+    def _get_free_bytes(self) -> float:
+        return self.memory_byte_count - self.estimate_required_bytes()
+
+    def _compute_spare_bytes(self) -> float:
+        """Count the records that a running job has released, because its next step needs them."""
+        used = sum(
+            (store.estimate_held_bytes() if store.has_stopped() else store.estimate_state_bytes())
+            + store.has_copies * store.byte_count
+            for store in self.stores
+        )
+        return (
+            MAX_RESIDENT_FRACTION * self.memory_byte_count - used - self.open_blocks.heap_byte_count
+        )
+
+    async def _make_room(self) -> None:
+        """Free memory for the operations, and first what costs the least to restore."""
+
+        def is_full() -> bool:
+            used = sum(store.estimate_held_bytes() for store in self.stores)
+            used += self.open_blocks.heap_byte_count + self.operations.byte_count
+            return used > self.memory_byte_count
+
+        stores = sorted(self.stores, key=lambda store: not store.has_stopped())
+        for store in stores:
+            if not self._can_keep_copies():
+                await store.release_memory(store.has_stopped() or is_full())
+        for store in stores:
+            if is_full() and store.has_stopped():
+                await store.discard_solver()
+        for store in stores:
+            if is_full() and store.has_stopped():
+                store.close()
+        for store in stores:
+            if is_full():
+                await store.discard_solver(keeps_demand=True)
+
+    def _can_keep_copies(self) -> bool:
+        size = sum(store.byte_count for store in self.stores) + self.open_blocks.heap_byte_count
+        return size + self.operations.byte_count <= self._compute_resident_bytes()
 
     def _has_spare_memory(self) -> bool:
         """Each solver has its own copies, also of a shared block."""
@@ -98,5 +139,5 @@ class SharedRows:
 
     def _compute_resident_bytes(self) -> float:
         row_count = sum(store.row_count for store in self.stores)
-        feature_count = sum(store.feature_count for store in self.stores)
-        return compute_resident_bytes(self.memory_byte_count, row_count, feature_count)
+        feature_bytes = sum(store.feature_bytes for store in self.stores)
+        return compute_resident_bytes(self.memory_byte_count, row_count, feature_bytes)

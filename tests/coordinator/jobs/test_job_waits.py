@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from dualgap.coordinator.jobs import job_admission
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
@@ -210,3 +211,23 @@ def test_stalled_job_suspends_lower_priorities_only_for_a_limited_time(monkeypat
     run_attempt = WorkerJob._run_attempt
     monkeypatch.setattr(WorkerJob, "_run_attempt", run_or_fail)
     cluster.run_steps(run_jobs)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_state_that_the_workers_have_freed_delays_no_job(monkeypatch, is_deleted):
+    """Two jobs on "small" fit together, but not beside the state of one on "window"."""
+    monkeypatch.setattr(job_admission, "ROW_RETENTION_SECONDS", 1e9 if is_deleted else 30, False)
+    cluster = JobCluster(monkeypatch, {"worker": 1.15 * count_row_bytes("large")}, 1)
+
+    async def submit_jobs():
+        await cluster.start_job("large", "window", gap=0.01)
+        await cluster.require_progress("large", lambda job: not job.is_active, 60)
+        for job_id in "first", "second":
+            await cluster.start_job(job_id, "small", **ENDLESS)
+            await asyncio.sleep(2)
+        assert cluster.find_job("second").wait_reason.startswith("memory")
+        if is_deleted:
+            await cluster.send_change(api.DeleteDataset("window"))
+        await cluster.require_progress("second", lambda job: job.round_count, 40)
+
+    cluster.run_steps(submit_jobs)

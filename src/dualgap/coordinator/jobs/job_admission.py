@@ -20,7 +20,11 @@ from dualgap.scheduling.job_slots import JobSlot
 from dualgap.scheduling.throughput import SLOW_SHARE
 from dualgap.training.block_table import BlockTable
 from dualgap.training.manifest import Manifest, Plan
-from dualgap.training.memory import estimate_shard_bytes
+from dualgap.training.memory import (
+    ROW_RETENTION_SECONDS,
+    estimate_column_bytes,
+    estimate_shard_bytes,
+)
 
 logger = logging.getLogger(__name__)
 # Workers find a new leader within this time.
@@ -42,6 +46,7 @@ def estimate_demand(plan: Plan, manifest: Manifest, table: BlockTable) -> JobDem
         problem.column_count,
         problem.shard_count * estimate_shard_bytes(problem),
         frozenset(group.worker_id for group in manifest.groups),
+        estimate_column_bytes(problem),
     )
 
 
@@ -56,6 +61,7 @@ class JobAdmission:
         self._deferrals: dict[JobSlot, tuple[set[NodeIdentity], set[str]]] = {}
         # The largest finished job, whose state the nodes keep for its next warm start.
         self._retained: Reservation | None = None
+        self._retained_end_time, self._retained_datasets = 0.0, frozenset[str]()
 
     async def admit_job(self, slot: JobSlot, demand: JobDemand) -> None:
         """Return once slot has a reservation."""
@@ -87,9 +93,14 @@ class JobAdmission:
         """Let the nodes evict the job's state."""
         self._slots.divide_sent_bytes()
         if has_ended and slot.reservation:
-            row_count = self._retained.demand.row_count if self._retained else 0
-            if slot.reservation.demand.row_count > row_count:
-                self._retained = slot.reservation
+            row_count = retained.demand.row_count if (retained := self._find_retained()) else 0
+            job = transitions.find_job(self._term.writer.root, slot.job_id)
+            if job and slot.reservation.demand.row_count > row_count:
+                self._retained, self._retained_datasets = (
+                    slot.reservation,
+                    frozenset(job.options.datasets),
+                )
+                self._retained_end_time = self._term.membership.time + ROW_RETENTION_SECONDS
         slot.demand, slot.reservation, slot.plan = None, None, None
         slot.worker_ids, slot.server_bytes = (), {}
         self._eviction_times.pop(slot, None)
@@ -154,6 +165,13 @@ class JobAdmission:
             logger.warning("job_state_delayed job=%s error=%r", job_id, str(error))
             return False
         return True
+
+    def _find_retained(self) -> Reservation | None:
+        """The workers free that state after their retention time, and with its rows."""
+        is_deleted = self._retained_datasets.isdisjoint(self._term.writer.root.datasets)
+        if is_deleted or self._term.membership.time > self._retained_end_time:
+            self._retained = None
+        return self._retained
 
     def _list_nodes(self) -> tuple[list[NodeIdentity], list[NodeIdentity]]:
         """Return the workers and the servers."""
@@ -228,7 +246,7 @@ class JobAdmission:
         max_row_count = max(item.demand.row_count for item in ranked if item.demand)
         if max_row_count >= LARGE_ROW_RATIO * demand.row_count:
             count = min(count, count_useful_workers(demand))
-        retained = self._retained
+        retained = self._find_retained()
         if retained and retained.demand.row_count < LARGE_ROW_RATIO * demand.row_count:
             retained = None
         lists = [running, [*running, retained] if retained and running else []]

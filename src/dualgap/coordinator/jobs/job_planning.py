@@ -61,7 +61,8 @@ async def write_initial_manifest(
         summaries = [part.summary for dataset in datasets.values() for part in dataset.partitions]
         byte_count = int(table.byte_counts[: table.current_count].sum())
         nodes = list_nodes("server"), list_nodes("worker")
-        await run_blocking(admit_job, problem, summaries, byte_count, *nodes)
+        is_validated = options.validation_dataset is not None
+        await run_blocking(admit_job, problem, summaries, byte_count, *nodes, is_validated)
     pending_ids = None
     shards: tuple[ShardParts, ...] = ((),) * problem.shard_count
     if previous is not None and previous_plan is not None and plan.inherits_duals:

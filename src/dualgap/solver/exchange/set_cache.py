@@ -128,8 +128,12 @@ class FeatureSetCache:
             self._remove_set(announcement.digest)
             self._sets[announcement.digest] = features
             self.byte_count += features.byte_count + _OBJECT_BYTE_COUNT
-            while self.byte_count > self.capacity:
-                self._remove_set(next(iter(self._sets)))
+            self.set_capacity(self.capacity)
+
+    def set_capacity(self, capacity: float) -> None:
+        self.capacity = capacity
+        while self.byte_count > capacity:
+            self._remove_set(next(iter(self._sets)))
 
     def _remove_set(self, digest: Digest | None) -> None:
         if features := self._sets.pop(digest or "", None):

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.runtime.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Integers
+from dualgap.solver.kernels.arrays import Flags, Integers
 from dualgap.solver.kernels.reusable_memory import ReusableMemory
 from dualgap.solver.kernels.threads import Threads
 
@@ -104,6 +104,14 @@ def expand_duals(duals: AnyDuals, memory: ReusableMemory) -> Integers:
     target: Integers = memory.allocate_array((len(duals),), np.dtype(np.int64))
     threads.map_items(lambda rows: source[rows].copy_values(target[rows]), _split_rows(target, 4))
     return target
+
+
+def compare_duals(old: AnyDuals, new: Integers) -> Flags:
+    """Tell which rows differ, without an expanded copy of old."""
+    flags = np.empty(len(new), bool)
+    for rows in _split_rows(new):
+        np.not_equal(np.asarray(old[rows]), new[rows], out=flags[rows])
+    return flags
 
 
 def _split_rows(duals: AnyDuals, piece_count: int = 1) -> list[slice]:

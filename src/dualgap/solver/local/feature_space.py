@@ -210,6 +210,9 @@ class FeatureSpace:
         is_spread: Flags = self._tile_counts >= _TILES_PER_THREAD * thread_count
         return is_spread | (thread_count == 1)
 
+    def has_copies(self) -> bool:
+        return bool(self._copies.blocks)
+
     def lacks_copies(self) -> bool:
         """Tell whether copy_blocks would make passes faster."""
         is_slow = self.numbering.words.nbytes >= _MIN_UNCACHED_BYTE_COUNT

@@ -9,7 +9,7 @@ import numpy as np
 from dualgap.rows.packed.layout import TILE_ROW_COUNT
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import SUM_COUNT
-from dualgap.solver.kernels.arrays import Floats, Indices, Integers, allocate_aligned
+from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.kernels.vectors import LANE_COUNT
@@ -111,13 +111,13 @@ class PassRunner:
             state.measures[1:] = 0  # Only row_movement sums over all passes.
         return self._run_pass(Visits(self._tiles), len(self._duals), clock)
 
-    def revisit_rows(self, old_duals: Integers, fraction: float, clock: Clock) -> None:
+    def revisit_rows(self, is_changed: Flags, fraction: float, clock: Clock) -> None:
         """Most duals of hinge loss stay at a limit, so solving for the others costs little."""
         measures = [state.measures.copy() for state in self._states]
         first_rows, masks = self._rows.table.first_rows, np.zeros(len(self._tiles), np.uint32)
-        row_count = _mark_changed_rows(first_rows, self._tiles, old_duals, self._duals, masks)
+        row_count = _mark_changed_rows(first_rows, self._tiles, is_changed, masks)
         visits = Visits(self._tiles[masks != 0], masks[masks != 0])
-        count = int(fraction * len(old_duals) / row_count) if row_count else 0
+        count = int(fraction * len(is_changed) / row_count) if row_count else 0
         for _ in range(min(_MAX_REVISIT_COUNT, count)):
             self._run_pass(visits, row_count, clock)
         for state, values in zip(self._states, measures, strict=True):
@@ -262,15 +262,13 @@ def _shuffle_tiles(
 
 
 @compile_kernel()
-def _mark_changed_rows(
-    first_rows: Integers, tiles: Integers, old: Integers, new: Integers, masks: Indices
-) -> int:
+def _mark_changed_rows(first_rows: Integers, tiles: Integers, flags: Flags, masks: Indices) -> int:
     """Set the bit of each row whose dual differs, and return their number."""
     count = 0
     for index, tile in enumerate(tiles):
         start = first_rows[tile >> TILE_SHIFT] + TILE_ROW_COUNT * (tile & TILE_MASK)
         for row in range(min(TILE_ROW_COUNT, first_rows[(tile >> TILE_SHIFT) + 1] - start)):
-            is_changed = old[start + row] != new[start + row]
+            is_changed = flags[start + row]
             masks[index] |= is_changed << row
             count += is_changed
     return count

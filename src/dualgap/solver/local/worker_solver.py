@@ -24,7 +24,7 @@ from dualgap.solver.local.block_scanner import (
     create_shared_limbs,
 )
 from dualgap.solver.local.block_table import BlockSelection, PackedBlock
-from dualgap.solver.local.compact_duals import AnyDuals, expand_duals
+from dualgap.solver.local.compact_duals import AnyDuals, compare_duals, expand_duals
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.feature_space import FeatureSpace
 from dualgap.solver.local.integer_repair import choose_dual_changes
@@ -134,8 +134,14 @@ class WorkerSolver:
         self._space.record_memory.release_pages()
         self._dual_memory.release_pages()
 
+    def has_copies(self) -> bool:
+        return self._space.has_copies()
+
     def count_features(self) -> int:
         return self._space.numbering.feature_count + len(self._space.dense_features)
+
+    def count_valued_features(self) -> int:
+        return self._space.slots.feature_count
 
     def number_features(self, dense_features: tuple[int, ...]) -> None:
         """Do the work of any step with these dense features that needs only the blocks."""
@@ -283,7 +289,7 @@ class WorkerSolver:
             if clock() < 1 and row_count == len(duals):
                 runner.visit_rows(clock)
         if passes.revisit_fraction and clock() < 1:
-            runner.revisit_rows(np.asarray(step.duals), passes.revisit_fraction, clock)
+            runner.revisit_rows(compare_duals(step.duals, duals), passes.revisit_fraction, clock)
         repair = parameters.dense.integer_repair
         if repair is not None and any(item.key == repair.block_key for item in step.selection):
             runner.change_duals(*choose_dual_changes(problem, repair, rows, duals, generator))

@@ -1,6 +1,5 @@
 """Admission compared with the memory that a worker's solver allocates."""
 
-import contextlib
 import tracemalloc
 from functools import partial
 from types import SimpleNamespace
@@ -16,7 +15,6 @@ from dualgap.rows.matrices import create_rows
 from dualgap.rows.summary import summarize_rows
 from dualgap.solver.local import worker_solver
 from dualgap.training.memory import admit_job
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 pytestmark = pytest.mark.slow
 
@@ -49,15 +47,23 @@ def measure_worker_bytes(rows, objective, monkeypatch):
     return job, max(sizes)
 
 
-@mark_known_issue("admitted-lasso-exhausts-a-worker")
-def test_lasso_is_refused_if_its_features_exceed_the_memory(monkeypatch):
-    """Each entry has a feature of its own. The manual asks for a fifth more than admission."""
+@pytest.mark.parametrize("has_values", [False, True])
+@pytest.mark.parametrize(("l1", "l2"), [(0.1, 0.0), (0.0, 1.0)])
+def test_job_is_refused_if_its_features_exceed_the_memory(monkeypatch, l1, l2, has_values):
+    """Each entry has a feature of its own."""
     generator, size = np.random.default_rng(0), ROW_COUNT * ROW_LENGTH
-    arrays = np.ones(size), generator.permutation(size), ROW_LENGTH * np.arange(ROW_COUNT + 1)
+    values = generator.random(size) if has_values else np.ones(size)
+    arrays = values, generator.permutation(size), ROW_LENGTH * np.arange(ROW_COUNT + 1)
     rows = create_rows(sparse.csr_array(arrays), generator.random(ROW_COUNT) < 0.3)
-    objective = Objective("squared", 0.1 / ROW_COUNT, 0.0, True)
+    objective = Objective("squared", l1 / ROW_COUNT, l2 / ROW_COUNT, True)
     job, byte_count = measure_worker_bytes(rows, objective, monkeypatch)
-    worker = SimpleNamespace(memory_byte_count=byte_count / 1.2, disk_byte_count=None)
-    with contextlib.suppress(InvalidInputError):
+
+    def admit_with_memory(memory_byte_count):
+        worker = SimpleNamespace(
+            memory_byte_count=memory_byte_count, disk_byte_count=None, thread_count=1
+        )
         admit_job(job.problem, [summarize_rows(rows)], 0, [], [worker])
-        raise KnownIssueError(f"the admitted job takes {byte_count / size:.0f} bytes per feature")
+
+    with pytest.raises(InvalidInputError, match="workers have"):
+        admit_with_memory(byte_count)
+    admit_with_memory(2.5 * byte_count)

@@ -12,14 +12,11 @@ from dualgap.rows.row_filter import ALL_ROWS
 from dualgap.solver.kernels.threads import ONE_THREAD
 from dualgap.storage.stored_blocks import BlockReader
 from dualgap.training.manifest import enumerate_blocks
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 ROW_COUNT, BATCH_BYTE_COUNT = 200_000, 2**19
 
 
-@pytest.mark.parametrize(
-    "row_length", [8, pytest.param(1, marks=mark_known_issue("evaluation-exhausts-a-worker"))]
-)
+@pytest.mark.parametrize("row_length", [8, 1])
 def test_margins_fit_the_size_of_a_batch(shared_client, unique_name, monkeypatch, row_length):
     """Rows of one entry have no value, so they take less space than their margins."""
     generator, shape = np.random.default_rng(0), (ROW_COUNT, row_length)
@@ -52,5 +49,4 @@ def test_margins_fit_the_size_of_a_batch(shared_client, unique_name, monkeypatch
     monkeypatch.setattr(evaluation_tasks, "BATCH_BYTE_COUNT", BATCH_BYTE_COUNT)
     monkeypatch.setattr(evaluation_tasks, "compute_margins", record_size)
     assert shared_client._run_coroutine(evaluate_blocks()).sums.row_count == ROW_COUNT
-    if max(sizes) > 2 * BATCH_BYTE_COUNT:
-        raise KnownIssueError(f"the margins of a batch take byte_count={max(sizes)}")
+    assert max(sizes) <= 2 * BATCH_BYTE_COUNT
