@@ -280,7 +280,9 @@ class RoundChecker:
             for index, (scale, decay) in enumerate(plan.list_weightings()[: len(rows)])
         ]
         bounds = np.cumsum([item.row_count for item in rows])
-        duals = np.split(self._read_duals(manifest), bounds[:-1])
+        duals = self._read_duals(manifest)
+        require_property(len(duals) == bounds[-1], "model", f"{plan.job_id} has other rows")
+        duals = np.split(duals, bounds[:-1])
         auditor.add_blocks(list(map(pack_rows, rows)), selections, duals)
         row_audit, updates = auditor.finish_audit()
         shard_audits = []

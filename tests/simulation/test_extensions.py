@@ -4,8 +4,10 @@ import pytest
 
 from dualgap.consensus import known_record
 from dualgap.errors import StaleRequestError
-from dualgap.protocol import api
+from dualgap.protocol import api, candidates
 from dualgap.protocol.records import JobOptions
+from dualgap.storage import block_cache
+from dualgap.training import selection
 from tests.simulation.cluster import Cluster
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EXTENSIONS, Scenario, generate_scenario
@@ -85,3 +87,19 @@ def test_power_loss_drops_unsynced_writes_of_a_coordinator():
         machine.known_record_disk.write_file(name, 0, [b"record"])
     machine.begin_outage(loses_power=True)
     assert machine.known_record_disk.list_files().keys() < names
+
+
+def test_selection_that_omits_a_listed_value_is_caught(monkeypatch):
+    list_keys = selection.list_value_keys
+    monkeypatch.setattr(selection, "list_value_keys", lambda values, _: list_keys(values[:1], None))
+    require_violation("selections", "model")
+
+
+def test_choice_of_the_worst_candidate_is_caught(monkeypatch):
+    monkeypatch.setattr(candidates, "min", max, raising=False)
+    require_violation("selections", "selection")
+
+
+def test_rows_that_stay_on_a_worker_are_caught(monkeypatch):
+    monkeypatch.setattr(block_cache, "EXPIRY_SECONDS", 1000.0)
+    require_violation("selections", "progress")
