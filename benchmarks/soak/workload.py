@@ -14,7 +14,7 @@ from dualgap.synthetic.raw_logs import LogSettings, generate_log_tables, write_l
 DATASET, HOLDOUT, MODEL, SERVED_MODEL = "logs", "holdout", "clicks", "served"
 WINDOW_HOURS, RETAINED_VERSION_COUNT, RETAINED_BACKUP_COUNT = 48, 24, 2
 JOB_OPTIONS: dict[str, Any] = {"gap": 1e-4, "half_life": "24h"}
-HTTP_TIMEOUT_SECONDS, READER_POLL_SECONDS = 60.0, 0.1
+HTTP_TIMEOUT_SECONDS, POLL_SECONDS = 60.0, 0.1
 HTTP_PATHS = (
     "/metrics",
     "/v1/status",
@@ -66,7 +66,7 @@ class Workload:
         for model in MODEL, SERVED_MODEL:
             self._client.retain_versions(model, RETAINED_VERSION_COUNT)
         self._readers = [
-            ModelReader(self._urls, SERVED_MODEL, poll_seconds=READER_POLL_SECONDS),
+            ModelReader(self._urls, SERVED_MODEL, poll_seconds=POLL_SECONDS),
             ModelReader(self._urls, MODEL, follow="latest"),
         ]
 
@@ -104,7 +104,8 @@ class Workload:
     def cancel_job(self, hour: int) -> None:
         options = create_job_options("cancelled", DATASET, loss="hinge", l2="0.1/n", gap=1e-9)
         job_id = self._client.submit_job(options).options.job_id
-        time.sleep(hour % 10 / 10)
+        while (job := self._client.get_job(job_id).job).is_active and job.round_count < hour % 6:
+            time.sleep(POLL_SECONDS)
         self._client.cancel_job(job_id)
         self._client.wait_for_job(job_id)
 
@@ -128,7 +129,7 @@ class Workload:
     def check_readers(self, hour: int) -> None:
         version = self._client.get_version(SERVED_MODEL).version
         while self._readers[0].version < version:
-            time.sleep(READER_POLL_SECONDS)
+            time.sleep(POLL_SECONDS)
 
     def read_http_paths(self, hour: int) -> None:
         for path in HTTP_PATHS:

@@ -192,3 +192,23 @@ def test_workers_keep_only_the_last_state_of_each_model():
         assert sorted(plan.job_id for plan in plans) == ["1", "3"]
 
     run_steps(simulation, run_jobs)
+
+
+def test_next_job_releases_the_states_of_a_deleted_model():
+    """That job has other rows, and so takes over no state."""
+    simulation = Simulation(Scenario(0, worker_count=1, activities=(), read_seconds=50.0))
+    cluster, history = simulation.cluster, simulation.history
+    (worker,), servers = cluster.list_machines("worker"), cluster.list_machines("server")
+
+    async def run_jobs():
+        await run_job(simulation, "deleted")
+        await simulation.client.send_change(api.DeleteModel("deleted"))
+        await simulation._workload._import_partitions("other", ("large",))
+        options = JobOptions("next", "next", ("other",), gap=0.1)
+        await simulation.client.send_change(api.SubmitJob(options))
+        await asyncio.sleep(3 * IDLE_SECONDS)
+        tables = [server.node._shards._jobs for server in servers]
+        for plans in worker.node._jobs.states, set().union(*tables):
+            assert [history.replicas.get_record(key, Plan).job_id for key in plans] == ["next"]
+
+    run_steps(simulation, run_jobs)

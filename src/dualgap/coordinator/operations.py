@@ -295,6 +295,8 @@ class Operations:
                 unmatched_values=selected.unmatched_values or msgspec.UNSET,
             )
             self._term.submission_times[options.job_id] = start_time
+            if options.model in self._term.deleted_models:
+                self._term.deleted_models.remove(options.model)
             await self._commit_request(
                 request,
                 lambda root: transitions.add_job(root, new_job),
@@ -350,6 +352,8 @@ class Operations:
             request,
             lambda root: transitions.delete_model(root, request.model, request.is_temporary),
         )
+        if request.model not in self._term.deleted_models:
+            self._term.deleted_models.append(request.model)
 
     async def drain_node(self, request: api.DrainNode) -> None:
         node_ids = set(self._writer.root.drained_nodes)

@@ -54,7 +54,7 @@ class _Job:
 
 
 class JobShards:
-    """A stopped job's last states stay while there is room, and until its model's next job."""
+    """A stopped job's last states stay while they fit, until its model's next job or deletion."""
 
     def __init__(
         self, context: NodeContext, link: LeaderLink, models: ModelService, downloads: ModelCache
@@ -88,6 +88,9 @@ class JobShards:
         job = self._open_job(request.attempt_id, digest)
         job.model = request.model
         job.plans.put_result(digest, request.plan)
+        for plan, item in self._list_stopped_jobs().items():
+            if item.model in request.deleted_models:
+                del self._jobs[plan]
         if not request.plan.problem.keeps_sums:
             for plan, item in list(self._jobs.items()):
                 if item.model == job.model and item.last_request_id < job.last_request_id:

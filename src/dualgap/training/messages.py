@@ -70,7 +70,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     If it lacks the memory, it releases all except owned_block_ids, or raises MemoryFullError.
     It may evict the state of any other job than those of running_plans. With
     prepares_pass, it also does the part of its first pass that depends only on the rows.
-    The job supersedes the states of the earlier jobs of its model.
+    The job supersedes the states of the earlier jobs of its model, and of deleted_models.
     """
 
     attempt_id: AttemptId
@@ -82,6 +82,7 @@ class LoadBlocks(Request[LoadReport], frozen=True):
     running_plans: tuple[Digest, ...] = ()
     prepares_pass: bool = False
     model: str = ""
+    deleted_models: tuple[str, ...] = ()
 
 
 class ShardReference(msgspec.Struct, frozen=True, array_like=True):
@@ -279,13 +280,14 @@ class OpenShards(Request[None], frozen=True):
     """Leader to server: load those of its shards that it has not computed in the last step.
 
     Nobody waits for the reply. Without this, all servers would read the manifest and the plan
-    from three.
+    from three. It may release the stopped jobs of deleted_models.
     """
 
     attempt_id: AttemptId
     model: str
     plan: ShardPlan
     shards: tuple[ShardReference, ...]
+    deleted_models: tuple[str, ...] = ()
 
 
 class PullBase(Request[ModelSelection], frozen=True, array_like=True):

@@ -35,7 +35,7 @@ class JobState:
 class JobTable:
     """The state of a stopped job stays until SharedRows evicts it, or until it expires.
 
-    It also ends with its model's next job, because no later job starts from its duals.
+    It also ends with its model's next job or deletion, as no later job starts from its duals.
     """
 
     def __init__(self, context: NodeContext, link: LeaderLink, shared: SharedRows) -> None:
@@ -43,9 +43,11 @@ class JobTable:
         self._context, self._link, self._shared = context, link, shared
         self._closed_id: AttemptId = (0, 0)  # The newest attempt of any removed state.
         self._load_count = 0
+        self._deleted_models: tuple[str, ...] = ()
 
     async def open_job(self, request: LoadBlocks) -> WorkerJob:
         self._load_count += 1
+        self._deleted_models = request.deleted_models
         self._link.record_running_jobs(RunningJobs(request.attempt_id, request.running_plans))
         if self._link.running_jobs.has_stopped(request.plan, request.attempt_id):
             raise UnavailableError(f"load {request.attempt_id} belongs to a job that has stopped")
@@ -69,7 +71,7 @@ class JobTable:
         return next(matches, None) or WorkerTasks(self._context)
 
     def release_stopped_jobs(self, retention_seconds: float) -> None:
-        """Release their updates, and everything if superseded or unused for retention_seconds."""
+        """Release their updates, and everything if obsolete or unused for retention_seconds."""
         newest = {
             state.model: state
             for state in sorted(self.states.values(), key=attrgetter("last_load_id"))
@@ -78,7 +80,9 @@ class JobTable:
             if (seconds := get_loop_time() - state.use_time) > IDLE_SECONDS:
                 state.tasks.cancel_tasks()
                 state.job.release_results()
-                if seconds >= retention_seconds or state is not newest[state.model]:
+                is_superseded = state is not newest[state.model]
+                is_deleted = state.model in self._deleted_models
+                if seconds >= retention_seconds or is_superseded or is_deleted:
                     state.store.close()
 
     async def use_idle_time(self) -> None:

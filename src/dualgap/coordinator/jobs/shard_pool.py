@@ -201,8 +201,11 @@ class ShardPool:
         shards, timeout = defaultdict(list), self._timing.get_transfer_timeout()
         for index in indices:
             shards[self._servers[index].address].append(self._references[index])
+        deleted_models = tuple(self._term.deleted_models)
         for address, references in shards.items():
-            request = OpenShards(self.parent_id, self._model, self._plan, tuple(references))
+            request = OpenShards(
+                self.parent_id, self._model, self._plan, tuple(references), deleted_models
+            )
             self._notifications.start_background_task(
                 self._term.context.network.call(address, request, timeout)
             )

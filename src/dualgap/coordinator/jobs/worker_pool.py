@@ -553,6 +553,7 @@ class WorkerPool:
             self._term.list_running_jobs().plans,
             prepares_pass=worker_id in self._joining_ids,
             model=self._model,
+            deleted_models=tuple(self._term.deleted_models),
         )
 
     def _record_batch(self, worker_id: str, error: DualgapError | None) -> None:

@@ -1,5 +1,7 @@
 """The state that a leader's components share during one epoch."""
 
+from collections import deque
+
 import msgspec
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT, find_manifest
@@ -33,6 +35,7 @@ from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.training.job_feedback import JobFeedback
 from dualgap.training.manifest import Manifest, Plan
+from dualgap.training.memory import MAX_RETAINED_JOB_COUNT
 
 # The interval at which the leader checks heartbeats and deadlines.
 TICK_SECONDS = 0.05
@@ -69,6 +72,8 @@ class Term:
         self.submission_times: dict[str, float] = {}
         self.job_feedback: dict[str, JobFeedback] = {}
         self.job_slots = JobSlots(self.membership)
+        # The last that were deleted in this term, and have had no job since.
+        self.deleted_models = deque[str](maxlen=MAX_RETAINED_JOB_COUNT)
         self._id_counter = 0
         self._plans = TaskCache[Digest, Plan](CACHED_PLAN_COUNT)
 
