@@ -50,6 +50,32 @@ def test_idle_leader_steps_down_if_no_heartbeat_has_ever_reached_it():
     run_with_leader(run_test)
 
 
+def test_idle_leader_steps_down_if_it_is_cut_off_from_the_workers():
+    """A selection needs workers before its job exists."""
+
+    async def run_test(simulation, leader, follower):
+        block_calls(simulation, lambda *link: leader.address in link and "worker" in "".join(link))
+        await asyncio.sleep(15)
+        assert simulation.cluster.list_leaders() == [follower]
+
+    run_with_leader(run_test)
+
+
+@pytest.mark.parametrize("stops_follower", [False, True])
+def test_idle_leader_remains_if_all_workers_have_stopped(stops_follower):
+    async def run_test(simulation, leader, follower):
+        states = simulation.history.states
+        epoch = states[-1].root.epoch
+        for machine in simulation.cluster.list_machines("worker") + [follower] * stops_follower:
+            machine.begin_outage(loses_power=False)
+        await asyncio.sleep(20)
+        assert states[-1].root.epoch == epoch
+        if stops_follower:
+            follower.end_outage()
+
+    run_with_leader(run_test)
+
+
 def test_drained_leader_steps_down_only_for_a_running_successor():
     async def run_test(simulation, leader, follower):
         states = simulation.history.states

@@ -66,7 +66,7 @@ class StepDownMonitor:
             await asyncio.sleep(CHECK_INTERVAL)
             if term.membership.time < MIN_TERM_SECONDS:
                 continue
-            roles: list[Role] = ["server", "worker"] if _list_job_heads(term) else ["server"]
+            roles: list[Role] = ["server", "worker"] if _must_check_workers(term) else ["server"]
             try:
                 if self._context.node_id in term.membership.drained_nodes:
                     await self._check_drain(term)
@@ -112,6 +112,7 @@ class StepDownMonitor:
         # A successor may be better if it does not answer, or if there are no nodes to probe.
         is_unknown = len(counts) < len(replies) and len(own) < len(probe.nodes)
         may_speculate = not self._has_stepped_down or term.membership.time > REPEATED_TERM_SECONDS
+        may_speculate &= role == "server" or bool(heads)  # An idle cluster may have no workers.
         if may_speculate and (is_unknown or (replies and not probe.nodes)):
             raise StepDownError(reason, None)
         return False
@@ -201,6 +202,19 @@ class StepDownMonitor:
 
         await gather_results(map(probe_node, probe.nodes))
         return results
+
+
+def _must_check_workers(term: Term) -> bool:
+    """Selections, evaluations and imports need them without a job. An idle leader probes them only
+    after a sign of a fault."""
+    membership, min_time = term.membership, get_loop_time() - MIN_TERM_SECONDS
+    node_ids = [node.node_id for node in term.registry.list_undrained_nodes("worker")]
+    return (
+        bool(_list_job_heads(term))
+        or membership.is_majority_unreachable("worker")
+        or (bool(node_ids) and not any(map(membership.has_recent_heartbeat, node_ids)))
+        or any(time > min_time for time in term.scan_failure_times.values())
+    )
 
 
 def _list_job_heads(term: Term) -> list[str]:
