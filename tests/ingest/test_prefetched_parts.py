@@ -11,7 +11,7 @@ from dualgap import ReadOptions
 from dualgap.client.datasets.worker_scheduler import WorkerScheduler
 from dualgap.errors import InvalidInputError
 from dualgap.formats.parquet import MIN_PART_ROW_COUNT
-from dualgap.operations.import_requests import HashWorkerFile, ImportWorkerPart
+from dualgap.operations.import_requests import HashWorkerFile, ImportWorkerFile, ImportWorkerPart
 
 OPTIONS = ReadOptions(label_column="label")
 
@@ -75,3 +75,22 @@ def test_invalid_row_of_a_prefetched_part_fails_the_import(disks):
     write_table(disks / "a/logs/rows.parquet", invalid_row=400_000)
     with pytest.raises(InvalidInputError, match="row 400001:"):
         import_logs(disks)
+
+
+def test_idle_worker_repeats_the_shared_file_of_a_slow_one(disks, monkeypatch):
+    """The first request for the second file is delayed."""
+
+    async def delay_request(self, workers, request):
+        if isinstance(request, ImportWorkerFile) and request.file.name.endswith("1.csv"):
+            node_ids.append(workers[0].node_id)
+            if len(node_ids) == 1:
+                await asyncio.sleep(60)
+        return await run_operation(self, workers, request)
+
+    node_ids, run_operation = [], WorkerScheduler.run_on_first_worker
+    monkeypatch.setattr(WorkerScheduler, "run_on_first_worker", delay_request)
+    for index in range(2):
+        (path := disks / f"a/logs/{index}.csv").write_text(f"label,ad\n0,x{index}\n1,y{index}\n")
+        (disks / f"b/logs/{index}.csv").hardlink_to(path)
+    assert len(import_logs(disks).added) == 2
+    assert len(set(node_ids)) == 2

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -90,3 +91,16 @@ async def test_worker_that_falls_behind_gets_the_traffic_fraction_of_a_relay(mon
     server_set = ServerSet((None,) * 8, 3)
     relays = {name: list(map(server_set.is_relay_faster, fractions[name])) for name in fractions}
     assert not any(relays["b"] + relays["a"][:16]) and all(relays["a"][-80:])
+
+
+@pytest.mark.parametrize(("size", "expected"), [(1, "b"), (100, "a")])
+@use_virtual_time
+async def test_late_file_is_repeated_unless_its_size_explains_its_time(size, expected):
+    async def call(address, request, timeout):
+        await asyncio.sleep(100.0 if address == "a" else 1.0)
+        return address
+
+    workers = [SimpleNamespace(node_id=name, address=name) for name in "ab"]
+    connection = SimpleNamespace(network=SimpleNamespace(call=call), retry_timeout=5.0)
+    run_file = partial(WorkerScheduler(connection).run_on_any_worker, "file", [(workers, object)])
+    assert await gather_results([run_file("b", 1), run_file("a", size)]) == ["b", expected]

@@ -1,6 +1,7 @@
 """Divides the work on files among the workers that can read them."""
 
 import asyncio
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from statistics import fmean
@@ -23,6 +24,14 @@ DURATION_SAMPLE_COUNT = 32
 Readers = tuple[Sequence[NodeStatus], Callable[[], Request[Any]]]
 
 
+def _compute_hedge_delay(durations: Sequence[tuple[float, int]], size: int) -> float:
+    if not durations:
+        return math.inf
+    mean_seconds, mean_size = map(fmean, zip(*durations, strict=True))
+    seconds = mean_seconds * max(1.0, size / max(1.0, mean_size))
+    return max(MIN_HEDGE_DELAY, HEDGE_DURATION_FACTOR * seconds)
+
+
 class WorkerScheduler:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
@@ -31,7 +40,7 @@ class WorkerScheduler:
         )
         self._group_slots: dict[frozenset[str], asyncio.Semaphore] = {}
         self._running_counts, self._started_counts = Counter[str](), Counter[str]()
-        self._durations = defaultdict[str, list[float]](list)
+        self._durations = defaultdict[str, list[tuple[float, int]]](list)  # With their sizes.
 
     async def run_on_first_worker(
         self, workers: Sequence[NodeStatus], request: Request[Any]
@@ -43,10 +52,13 @@ class WorkerScheduler:
                 connection.network, workers, request, connection.retry_timeout
             )
 
-    async def run_on_any_worker(self, kind: str, copies: Sequence[Readers]) -> Any:
+    async def run_on_any_worker(
+        self, kind: str, copies: Sequence[Readers], first_id: str | None = None, size: int = 1
+    ) -> Any:
         """Wait for a free worker. If it is late for this kind of work, repeat that on an idle one.
 
-        The result must not depend on the worker, and both must be allowed to finish.
+        The result must not depend on the worker, and both must be allowed to finish. The worker
+        first_id, if any, starts. Work of more than the mean size gets proportionally more time.
         """
         readers = {worker.node_id: (worker, *copy) for copy in copies for worker in copy[0]}
         slots = self._group_slots.setdefault(
@@ -65,7 +77,9 @@ class WorkerScheduler:
         async with slots:
             with TaskSet() as tasks:
                 calls, durations = CompletionQueue[Any](tasks), self._durations[kind]
-                start_operation(min(readers, key=lambda key: (running[key], started[key])))
+                start_operation(
+                    first_id or min(readers, key=lambda key: (running[key], started[key]))
+                )
                 start_time = last_start_time = get_loop_time()
                 while True:
                     # A large import has 1,000 such loops, and most have no other reader.
@@ -74,14 +88,12 @@ class WorkerScheduler:
                     )
                     if task and not (calls.pending_count and is_retryable(task.exception())):
                         break
-                    if durations and get_loop_time() - last_start_time > max(
-                        MIN_HEDGE_DELAY, HEDGE_DURATION_FACTOR * fmean(durations)
-                    ):
+                    if get_loop_time() - last_start_time > _compute_hedge_delay(durations, size):
                         for node_id in [key for key in readers if not running[key]][:1]:
                             start_operation(node_id)
                             last_start_time = get_loop_time()
                 durations[:] = [
                     *durations[1 - DURATION_SAMPLE_COUNT :],
-                    get_loop_time() - start_time,
+                    (get_loop_time() - start_time, size),
                 ]
                 return task.result()

@@ -214,8 +214,15 @@ class WorkerFiles:
             async def write_partition(plan: PartitionPlan, _: Dictionary) -> Partition:
                 if plan.source.part_count > 1:
                     return await self._parts.write_parts(list_copies(), unified_options, plan)
-                request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
-                partition: Partition = await self._run_operation(list_workers(), request)
+
+                def create_request() -> ImportWorkerFile:
+                    return ImportWorkerFile(create_operation_id(), file, unified_options, plan)
+
+                # The worker that has described the file probably has it in its page cache.
+                workers = list_workers()
+                partition: Partition = await self._scheduler.run_on_any_worker(
+                    "file", [(workers, create_request)], workers[0].node_id, file.byte_count
+                )
                 return partition
 
             paths = _merge_local_copies(path for listed in group for path in create_paths(listed))
