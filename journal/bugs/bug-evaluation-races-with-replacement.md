@@ -9,8 +9,8 @@
 **Fix.** After a missing blob, the client reads the version and the dataset again. It names the one that was deleted, or starts again on the new
 partitions. If they keep changing for the retry timeout, it exits with 4. A missing blob of an unchanged dataset is still reported.
 
-While a server is down, a collected blob can look unavailable instead of missing (1 of 6 runs). The command then exits with 4 after its
-retry timeout, and a retry succeeds. Starting again at that point was rejected, because the command would exceed `--retry-timeout`.
+While a server is down, a collected blob can look unavailable instead of missing (1 of 6 runs). The command exited with 4 after its
+retry timeout. It now makes the same check then, for at most 1 s, so an outage without a replacement still ends at about `--retry-timeout`.
 
 **Test.** `tests/client/models/test_concurrent_evaluation.py`.
 

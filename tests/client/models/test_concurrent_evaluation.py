@@ -8,7 +8,13 @@ import pytest
 from dualgap import Client
 from dualgap.client.models import evaluation
 from dualgap.client.session.connection import Connection
-from dualgap.errors import CollectedError, MissingBlobError, NotFoundError
+from dualgap.errors import (
+    CollectedError,
+    MissingBlobError,
+    NotFoundError,
+    RetryTimeoutError,
+    UnavailableError,
+)
 from dualgap.protocol.api import GetDataset
 from tests.client.problems import create_problem
 
@@ -33,13 +39,19 @@ def evaluate_after_change(shared_cluster, shared_client, unique_name, monkeypatc
         yield evaluate_after_change
 
 
-def test_evaluation_restarts_on_replaced_rows(evaluate_after_change, shared_client, unique_name):
+@pytest.mark.parametrize("error_type", [MissingBlobError, UnavailableError, RetryTimeoutError])
+def test_evaluation_restarts_on_replaced_rows(
+    evaluate_after_change, shared_client, unique_name, error_type, monkeypatch
+):
+    """While a server is down, a collected blob is unavailable."""
+    monkeypatch.setattr(evaluation, "CHANGE_CHECK_TIMEOUT", 60.0, raising=False)
+
     def replace_rows(client):
         matrix, labels = create_problem()
         client.delete_dataset(unique_name)
         client.import_matrix(unique_name, matrix[:100], labels[:100])
 
-    metrics = evaluate_after_change(replace_rows)
+    metrics = evaluate_after_change(replace_rows, error_type)
     assert metrics == shared_client.evaluate_version(unique_name, unique_name)
 
 
@@ -88,6 +100,7 @@ def test_evaluation_names_a_deleted_version(evaluate_after_change, unique_name):
         evaluate_after_change(lambda client: client.delete_model(unique_name))
 
 
-def test_evaluation_reports_lost_rows_of_an_unchanged_dataset(evaluate_after_change):
-    with pytest.raises(MissingBlobError):
-        evaluate_after_change(lambda client: None)
+@pytest.mark.parametrize("error_type", [MissingBlobError, UnavailableError])
+def test_evaluation_reports_lost_rows_of_an_unchanged_dataset(evaluate_after_change, error_type):
+    with pytest.raises(error_type, match="no server stores blob"):
+        evaluate_after_change(lambda client: None, error_type)

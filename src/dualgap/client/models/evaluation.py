@@ -1,11 +1,13 @@
 """Reports the metrics of a model version on a stored dataset."""
 
+import asyncio
+import contextlib
 import logging
 import math
 from typing import Any
 
 from dualgap.client.session.connection import Connection
-from dualgap.errors import CollectedError, MissingBlobError, RetryTimeoutError
+from dualgap.errors import CollectedError, MissingBlobError, RetryTimeoutError, UnavailableError
 from dualgap.model.group_metrics import report_groups
 from dualgap.model.metrics import report_metrics, validate_calibration_bins
 from dualgap.operations.dataset_evaluation import evaluate_dataset, list_absent_features
@@ -16,6 +18,8 @@ from dualgap.runtime.concurrency import get_loop_time
 from dualgap.schema.conditions import ALL_ROWS_QUERY, RowQuery
 
 logger = logging.getLogger(__name__)
+# After an outage, the check for a replacement must not take another retry_timeout.
+CHANGE_CHECK_TIMEOUT = 1.0
 
 
 async def read_version_and_dataset(
@@ -58,10 +62,15 @@ async def evaluate_version(
                 )
                 result, unmatched = await connection.blobs.await_with_servers(evaluation)
             break
-        except (MissingBlobError, CollectedError) as error:
-            # These reads raise the error of a version or dataset that no longer exists.
+        except (MissingBlobError, CollectedError, UnavailableError) as error:
             previous = version.version, dataset.partitions
-            version, dataset = await read_version_and_dataset(connection, model, selector, name)
+            # While a server is down, a collected blob is unavailable and not missing.
+            timeout = CHANGE_CHECK_TIMEOUT if isinstance(error, UnavailableError) else None
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout):
+                    # These reads raise the error of a version or dataset that no longer exists.
+                    state = await read_version_and_dataset(connection, model, selector, name)
+                    version, dataset = state
             if (version.version, dataset.partitions) == previous:
                 raise
             if get_loop_time() >= deadline:
