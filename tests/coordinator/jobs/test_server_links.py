@@ -6,9 +6,12 @@ import itertools
 import pytest
 
 from dualgap.coordinator.jobs.server_links import select_cut_off_nodes
+from dualgap.errors import ConnectError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.runtime.concurrency import get_loop_time
+from dualgap.worker.attempt_control import ShardUnavailableError
+from dualgap.worker.shard_exchange import ShardExchange
 from tests.coordinator.jobs.support import run_job
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
@@ -56,6 +59,24 @@ def test_slow_workers_in_the_first_round_suspend_no_server(monkeypatch, slow_mes
     simulation.cluster.bus.rules.append(delay_messages)
     simulation.run_scenario(lambda: run_job(simulation, "job", gap=0.01))
     assert "ListReachableNodes" in sent_names and not suspensions
+
+
+def test_one_failing_worker_of_two_suspends_no_server(monkeypatch):
+    options = {"activities": (), "initial_partitions": ("large",), "read_seconds": 50.0}
+    simulation, suspensions, failures = Simulation(Scenario(0, worker_count=2, **options)), [], []
+    target = "dualgap.coordinator.jobs.shard_pool.ShardPool.suspend_server"
+    monkeypatch.setattr(target, lambda *arguments: suspensions.append(arguments))
+
+    async def push_or_fail(exchange, control, updates):
+        if control.request.task_id == "worker-0" and control.request.round == 2:
+            failures.append(address := control.addresses[0])
+            raise ShardUnavailableError(address, "no route") from ConnectError("no route")
+        await push_updates(exchange, control, updates)
+
+    push_updates = ShardExchange.push_updates
+    monkeypatch.setattr(ShardExchange, "push_updates", push_or_fail)
+    simulation.run_scenario(lambda: run_job(simulation, "job", gap=0.01))
+    assert failures and not suspensions
 
 
 @pytest.mark.parametrize(

@@ -172,7 +172,8 @@ class AttemptRunner:
             item.server_address for item in attempt.failures.values() if item.is_server_fault
         )
         for address, count in counts.items():
-            if 3 * count > len(pool.workers):
+            # One failure beside a report says no more about the server than about that worker.
+            if 3 * count > len(pool.workers) and (count > 1 or not attempt.reports):
                 is_server_fault = 3 * fault_counts[address] > len(pool.workers)
                 self._shards.suspend_server(
                     address, f"the calls of {count} workers failed", is_server_fault
