@@ -4,8 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from dualgap.training.messages import ShardServers
+from dualgap.training.messages import CancelTask, ShardServers
 from dualgap.worker.attempt_control import AttemptControl
+from dualgap.worker.tasks import WorkerTasks
 from tests.simulation.loop import Scheduler
 
 
@@ -54,3 +55,32 @@ def test_progress_has_the_time_in_which_any_shard_is_awaited():
 
     scheduler = Scheduler(random.Random(0), 0.0)
     scheduler.run_coroutine(run_calls())
+
+
+@pytest.mark.parametrize(
+    ("is_solver_active", "call_seconds", "expected"),
+    [(True, 0.5, True), (True, 5.0, False), (False, 0.5, False)],
+)
+def test_progress_tells_whether_the_last_task_was_cancelled_while_computing(
+    is_solver_active, call_seconds, expected
+):
+    async def compute_reply(control):
+        control.is_solver_active = lambda: is_solver_active
+        await control.call_shard(0, lambda _: asyncio.sleep(call_seconds))
+        await asyncio.sleep(10)
+
+    async def run_attempts():
+        context = SimpleNamespace(node_id="worker", get_monotonic_time=lambda: scheduler.time)
+        tasks, results = WorkerTasks(context), []
+        for attempt_id in (1, 1), (1, 2):
+            fields = {"task_id": "worker", "shards": ShardServers.create("a"), "timeout": 9}
+            request = SimpleNamespace(attempt_id=attempt_id, **fields)
+            call = asyncio.create_task(tasks.run_task(request, compute_reply))
+            await asyncio.sleep(1)
+            results.append(tasks.get_progress().follows_computation)
+            await tasks.cancel_task(CancelTask(attempt_id, "worker"))
+            await asyncio.gather(call, return_exceptions=True)
+        assert results == [False, expected]
+
+    scheduler = Scheduler(random.Random(0), 0.0)
+    scheduler.run_coroutine(run_attempts())

@@ -30,7 +30,7 @@ def test_ended_task_releases_its_rows_and_does_not_run_again(ending):
             return type(error)
 
     async def run_test():
-        tasks = WorkerTasks(SimpleNamespace(get_monotonic_time=time.monotonic))
+        tasks = WorkerTasks(SimpleNamespace(node_id="worker", get_monotonic_time=time.monotonic))
         call = asyncio.create_task(send_request(tasks))
         while not (references or call.done()):
             await asyncio.sleep(0)

@@ -99,9 +99,9 @@ async def serve_role(
             report_ready()
             with TaskSet() as tasks:
                 if tls:
-                    tasks.start_task(connect_to_peers(network, node))
+                    tasks.start_background_task(connect_to_peers(network, node))
                 if isinstance(node, Coordinator):
-                    tasks.start_task(run_rare_collections())
+                    tasks.start_background_task(run_rare_collections())
                 run_task = tasks.start_task(node.run())
                 try:
                     await asyncio.shield(run_task)

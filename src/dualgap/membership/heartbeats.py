@@ -61,7 +61,8 @@ class TaskProgress(msgspec.Struct, frozen=True, array_like=True):
     seconds has the time so far of each stage that has started: the preparation, the rows and the
     sending. row_seconds is the time for all rows at the recent speed, and remaining_seconds is
     that for the rest of the sending. Each is 0 if it is unknown. pull_seconds is the part of a
-    running preparation in which it has waited for a shard.
+    running preparation in which it has waited for a shard. follows_computation means that the
+    worker's previous task was cancelled while it was computing, and not waiting for a server.
     """
 
     attempt_id: AttemptId
@@ -70,6 +71,7 @@ class TaskProgress(msgspec.Struct, frozen=True, array_like=True):
     row_seconds: float = 0.0
     remaining_seconds: float = 0.0
     pull_seconds: float = 0.0
+    follows_computation: bool = False
 
 
 class NodeLoad(msgspec.Struct, frozen=True):

@@ -31,12 +31,14 @@ class AttemptControl:
 
     updates are those that the task has staged, which the new server of a shard needs again.
     addresses has the current one of each shard. is_replaced means that the attempt continues
-    without this task.
+    without this task. is_solver_active tells whether the solver is running, and has ended a call
+    since the task's start.
     """
 
     def __init__(self, request: RunAttempt, get_time: Callable[[], float]) -> None:
         self.request = request
         self.is_cancelled = self.is_replaced = False
+        self.is_solver_active: Callable[[], bool] = lambda: False
         self.updates: Sequence[ShardUpdate] | None = None
         self.addresses = request.shards.list_addresses()
         self._state = ReviseAttempt(request.attempt_id, 0, math.inf, request.shards)
@@ -89,6 +91,10 @@ class AttemptControl:
         if len(self.addresses) >= MIN_MEASURED_SHARD_COUNT:
             self._shard_times.append(self._get_time())
         return self.is_cancelled
+
+    def is_computing(self) -> bool:
+        """A slow worker mostly is. One that is cut off from the servers, or hangs, is not."""
+        return not self._calls and self.is_solver_active()
 
     def get_progress(self) -> TaskProgress:
         times, samples = [*self._stage_times, self._get_time()], list(self._samples)

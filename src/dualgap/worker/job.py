@@ -142,7 +142,8 @@ class WorkerJob:
     async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
         if control.request.phase != "pass" or not self._exchange.is_prefetching(control.request):
             self._preparation.cancel_tasks()
-        self._last_control = control
+        self._last_control, store, call_count = control, self._store, self._store.call_count
+        control.is_solver_active = lambda: store.lock.locked() and store.call_count > call_count
         try:
             return await self._run_attempt(control, PhaseTimer(self._context.get_monotonic_time))
         except asyncio.CancelledError:
@@ -296,7 +297,7 @@ class WorkerJob:
         self, control: AttemptControl, updates: Sequence[ShardUpdate] | None
     ) -> None:
         if not (self._exchange.is_temporary or control.request.is_evaluation):
-            self._preparation.start_task(self._prepare_next_pass(control, updates))
+            self._preparation.start_background_task(self._prepare_next_pass(control, updates))
 
     async def _prepare_next_pass(
         self, control: AttemptControl, updates: Sequence[ShardUpdate] | None

@@ -109,7 +109,7 @@ class Worker:
         if keys := {
             key for key, block in blocks.items() if block.reference.location.blob in segments
         }:
-            self._tasks.start_task(self._discard_rows(keys))
+            self._tasks.start_background_task(self._discard_rows(keys))
 
     async def _discard_rows(self, keys: set[int]) -> None:
         for store in [item for item in self._rows.stores if not keys.isdisjoint(item.blocks)]:

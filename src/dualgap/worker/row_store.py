@@ -82,6 +82,7 @@ class RowStore:
         self._refused_row_bytes = 0.0
         self._expected_bytes = 0.0  # The feature_bytes after the next numbering, if it has none.
         self._has_records = self.has_copies = self._has_grown = self._has_removed_rows = False
+        self.call_count = 0  # The calls of run_solver that have returned.
         self.open_blocks = shared.open_blocks
         self.has_stopped: Callable[[], bool] = lambda: False
         self.on_close: Callable[[], None] = lambda: None
@@ -204,6 +205,7 @@ class RowStore:
                 error.add_note("".join(traceback.format_tb(error.__traceback__)))
                 raise error.with_traceback(None) from None
             has_returned = True
+            self.call_count += 1
             return result
 
         try:
@@ -316,7 +318,7 @@ class RowStore:
 
         if list_missing_groups():
             async with self._dual_lock:  # An attempt waits for the duals that are being read.
-                if missing := list_missing_groups():
+                while missing := list_missing_groups():  # A load may release others meanwhile.
                     await self._read_duals(missing, blocks)
 
     async def _read_duals(self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]) -> None:

@@ -41,6 +41,7 @@ class WorkerTasks:
         self._context, self._closed_id = context, closed_id
         self._tasks: dict[str, _RunningTask] = {}
         self._cancelled_ids: set[str] = set()
+        self._was_computing = False  # When the last task on its own blocks was discarded.
 
     async def run_task(
         self,
@@ -76,7 +77,9 @@ class WorkerTasks:
 
     def get_progress(self) -> TaskProgress | None:
         task = self._tasks.get(self._context.node_id)
-        return task.control.get_progress() if task and not task.reply.done() else None
+        if task is None or task.reply.done():
+            return None
+        return replace(task.control.get_progress(), follows_computation=self._was_computing)
 
     async def revise_attempt(self, request: ReviseAttempt) -> None:
         unlimited = replace(request, time_limit_seconds=math.inf)
@@ -94,5 +97,7 @@ class WorkerTasks:
         """Keep only its id: the traceback of a cancelled task references its mapped rows."""
         self._cancelled_ids.add(task_id)
         if task := self._tasks.pop(task_id, None):
+            if task_id == self._context.node_id:
+                self._was_computing = not task.reply.done() and task.control.is_computing()
             task.reply.cancel()
             task.control.is_cancelled = True
