@@ -151,6 +151,7 @@ class LeaderLink:
             context.router.add_handler(
                 ListReachableNodes,
                 lambda probe: list_reachable_nodes(context.network, probe.nodes, probe.timeout),
+                Access.OPERATOR if role == "worker" else Access.NODE,
             )
 
     @property

@@ -9,11 +9,13 @@ import pytest
 
 from dualgap.client.models.audit_runners import WorkerRunner
 from dualgap.errors import UnavailableError
+from dualgap.membership.heartbeats import ListReachableNodes
 from dualgap.operations.audit_tasks import verify_block
 from dualgap.operations.worker_operations import AuditSplit, SplitResult
 from dualgap.rows.normalization import normalize_rows
 from dualgap.solver.local.block_table import PackedBlock, pack_rows
 from dualgap.storage.digests import compute_digest
+from dualgap.storage.placement import ServerSet
 from dualgap.training.manifest import DualGroup
 from dualgap.worker.operations import EXPIRY_SECONDS, PolledOperations, _audit_shard
 from tests.storage.fakes import use_virtual_time
@@ -25,9 +27,10 @@ SCAN_SECONDS = {"fast": 10.0, "slow": 10.0 + 3 * EXPIRY_SECONDS}
 class FakeWorkers:
     """Serves as the connection, its network and the workers' AuditTasks."""
 
-    retry_timeout = 5.0
+    retry_timeout, server_set = 5.0, ServerSet((), 1)
 
-    def __init__(self, failing_shard=None):
+    def __init__(self, failing_shard=None, failing_worker=None):
+        self._failing_worker = failing_worker
         self.network = self.blobs = self
         self.scan_counts, self.shard_counts = Counter(), Counter()
         self._operations = {node_id: PolledOperations() for node_id in SCAN_SECONDS}
@@ -53,17 +56,21 @@ class FakeWorkers:
             await asyncio.sleep(SCAN_SECONDS[address])
             return SplitResult(address, address.encode())
 
+        if isinstance(request, ListReachableNodes):
+            return [node.node_id for node in request.nodes]
+        if isinstance(request, AuditSplit) and address == self._failing_worker:
+            raise UnavailableError("cannot read blob")
         is_failing = not isinstance(request, AuditSplit) and self._listing_count == 1
         if is_failing and request.shard_index == self._failing_shard:
             raise UnavailableError("lost the connection")
         return await self._operations[address].poll_operation(run_request, request)
 
-    async def run_audit(self):
+    async def run_audit(self, holders=("fast", "slow")):
         groups = [DualGroup(node_id, (), (index,)) for index, node_id in enumerate(SCAN_SECONDS)]
         manifest = SimpleNamespace(groups=groups, shards=range(SHARD_COUNT))
         rows, shards = await WorkerRunner(self).audit_manifest("digest", manifest, False)
-        assert rows == ["fast", "slow"]
-        assert shards == [(index, [b"fast", b"slow"]) for index in range(SHARD_COUNT)]
+        assert rows == list(holders)
+        assert shards == [(index, [*map(str.encode, holders)]) for index in range(SHARD_COUNT)]
 
 
 @use_virtual_time
@@ -79,6 +86,11 @@ async def test_second_attempt_keeps_the_splits_and_the_finished_shards():
     await workers.run_audit()
     assert workers.scan_counts == {"fast": 1, "slow": 1}
     assert all(workers.shard_counts[index] == 1 for index in range(SHARD_COUNT // 2))
+
+
+@use_virtual_time
+async def test_second_attempt_avoids_the_live_worker_whose_split_has_failed():
+    await FakeWorkers(failing_worker="slow").run_audit(holders=("fast", "fast"))
 
 
 @pytest.mark.parametrize("change", [None, "header", "tile", "zeros", "filter"])

@@ -88,6 +88,31 @@ def test_selection_is_submitted_with_a_cut_off_worker(simulation, has_imports):
     run_steps(simulation, submit_job)
 
 
+def test_scan_continues_without_a_holder_that_is_cut_off_from_the_servers(simulation, monkeypatch):
+    """As after its restart, it has the blocks, but waits for their dictionary."""
+    worker, filter_blocks = simulation.cluster.machines["worker-1"], SelectionTasks.filter_blocks
+
+    def delay_messages(source, target, name):
+        return 1000 * (source == worker.address and "server" in target)
+
+    async def read_and_filter(tasks, request):
+        await asyncio.sleep(30 * (asyncio.get_running_loop() is worker.loop))
+        return await filter_blocks(tasks, request)
+
+    async def submit_job():
+        await import_partition(simulation, 20 * datasets.ROWS_PER_BLOCK)
+        options = JobOptions("all", "all", ("logs",), gap=0.1)
+        await simulation.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: simulation.history.states[-1].find_version("all", "certified"))
+        await asyncio.sleep(2)
+        assert worker.node._get_block_keys()
+        simulation.cluster.bus.rules.append(delay_messages)
+        await asyncio.wait_for(submit_selection(simulation, ("de",)), 15)
+
+    monkeypatch.setattr(SelectionTasks, "filter_blocks", read_and_filter)
+    run_steps(simulation, submit_job)
+
+
 @pytest.mark.parametrize("block_count", [1, 10])
 def test_block_list_has_the_values_of_a_condition_at_most_once(simulation, block_count):
     """The leader sends these references to the workers."""

@@ -19,6 +19,7 @@ from dualgap.operations.worker_calls import (
     run_hedged_operations,
     run_operation,
 )
+from dualgap.operations.worker_links import wait_for_cut_off_workers
 from dualgap.operations.worker_operations import AuditShard, AuditSplit, SumLosses
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.records import Version
@@ -35,6 +36,7 @@ from dualgap.transport.calls import Reply, Request
 
 Audits = tuple[list[RowAudit], list[ShardAudit]]
 MAX_ATTEMPT_COUNT = 3
+LINK_PROBE_SECONDS, PEER_COUNT = 5.0, 8
 
 
 class LocalRunner:
@@ -67,6 +69,8 @@ class WorkerRunner:
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
+        # A shard also fails with a source, so a worker that has failed one keeps its splits.
+        self._failed_ids: dict[type, set[str]] = {AuditSplit: set(), AuditShard: set()}
 
     async def sum_losses(self, version: Version) -> float:
         connection, delay = self._connection, version.round_deadline_seconds
@@ -91,17 +95,22 @@ class WorkerRunner:
         ]
         for _ in range(MAX_ATTEMPT_COUNT - 1):
             try:
-                return await self._run_attempt(manifest, splits, shards)
+                return await self._run_attempt(manifest, splits, shards, probes_links=True)
             except UnavailableError as error:
                 if not is_retryable(error):
                     raise
-        return await self._run_attempt(manifest, splits, shards)
+        # Congestion can fail probes, and must not fail the audit.
+        return await self._run_attempt(manifest, splits, shards, probes_links=False)
 
     async def _run_attempt(
-        self, manifest: Manifest, splits: list[AuditSplit], shards: dict[int, ShardAudit]
+        self,
+        manifest: Manifest,
+        splits: list[AuditSplit],
+        shards: dict[int, ShardAudit],
+        probes_links: bool,
     ) -> Audits:
         """Add the missing results to shards."""
-        workers = await self._connection.list_workers()
+        workers = self._omit_failed_workers(await self._connection.list_workers(), AuditSplit)
         by_id = {worker.node_id: worker for worker in workers}
         sources = tuple(
             (by_id.get(owner, workers[split.split_index % len(workers)]), split)
@@ -114,6 +123,7 @@ class WorkerRunner:
             counts[group.worker_id] += len(group.block_ids)
         median_count = statistics.median(counts[node_id] for node_id in by_id)
         auditors = [worker for worker in workers if 2 * counts[worker.node_id] >= median_count]
+        auditors = self._omit_failed_workers(auditors, AuditShard)
 
         timer, indices = PhaseTimer(get_loop_time), range(len(manifest.shards))
         pending = (index for index in indices if index not in shards)
@@ -122,7 +132,7 @@ class WorkerRunner:
         async def hold_split(worker: NodeStatus, split: AuditSplit) -> None:
             """A worker drops a result that nobody polls, and would then scan its rows again."""
             while True:
-                rows[split.split_index] = (await self._run_operation([worker], split)).rows
+                rows[split.split_index] = (await self._run_operation(worker, split)).rows
                 if len(rows) == len(splits):
                     has_all_rows.set()
                 await asyncio.sleep(POLL_SECONDS)
@@ -130,7 +140,7 @@ class WorkerRunner:
         async def audit_shards(worker: NodeStatus) -> None:
             for index in pending:
                 request = AuditShard(create_operation_id(), index, sources)
-                shards[index] = await self._run_operation([worker], request)
+                shards[index] = await self._run_operation(worker, request)
 
         async def audit_all_shards() -> None:
             await has_all_rows.wait()
@@ -139,18 +149,32 @@ class WorkerRunner:
             timer.end_phase("audit_shards")
 
         with TaskSet() as tasks:
-            coroutines = *itertools.starmap(hold_split, sources), audit_all_shards()
+            coroutines = [*itertools.starmap(hold_split, sources), audit_all_shards()]
+            coroutines += [self._require_links(workers)] if probes_links else []
             started = map(tasks.start_task, coroutines)
             for task in (await asyncio.wait([*started], return_when=asyncio.FIRST_COMPLETED))[0]:
                 task.result()
         return [rows[index] for index in sorted(rows)], [shards[index] for index in indices]
 
-    async def _run_operation(
-        self, workers: Sequence[Worker], request: Request[Reply | None]
-    ) -> Reply:
+    def _omit_failed_workers(self, workers: list[NodeStatus], kind: type) -> list[NodeStatus]:
+        return [item for item in workers if item.node_id not in self._failed_ids[kind]] or workers
+
+    async def _require_links(self, workers: Sequence[NodeStatus]) -> None:
+        """The reads of a cut-off worker would fail only after minutes. A race would also repeat
+        slow splits, which takes the memory of a second one."""
+        blobs = self._connection.blobs
+        node_ids = await wait_for_cut_off_workers(blobs, workers, LINK_PROBE_SECONDS, PEER_COUNT)
+        self._failed_ids[AuditSplit] |= node_ids
+        raise UnavailableError(f"workers {sorted(node_ids)} have broken links")
+
+    async def _run_operation(self, worker: Worker, request: Request[Reply | None]) -> Reply:
         connection = self._connection
-        operation = run_operation(connection.network, workers, request, connection.retry_timeout)
-        return await connection.blobs.await_with_servers(operation)
+        operation = run_operation(connection.network, [worker], request, connection.retry_timeout)
+        try:
+            return await connection.blobs.await_with_servers(operation)
+        except UnavailableError:
+            self._failed_ids[type(request)].add(worker.node_id)
+            raise
 
 
 Runner = LocalRunner | WorkerRunner

@@ -83,6 +83,7 @@ class RowSelector:
         self._pending: dict[str, _PendingRows] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._scans = WeakValueDictionary[object, ScanQueue]()
+        self._cut_off_times: dict[str, float] = {}
 
     async def poll_selection(self, options: JobOptions, timeout: float) -> None:
         """Do the slow part of open_datasets. It continues after a RequestPendingError."""
@@ -225,7 +226,7 @@ class RowSelector:
         if missing:
             is_incremental = len(missing) <= MAX_INCREMENTAL_FRACTION * len(sources)
             priority = None if is_incremental else options.priority
-            queue = ScanQueue(self._term, tuple(keys), priority)
+            queue = ScanQueue(self._term, tuple(keys), priority, self._cut_off_times)
             queue = self._scans.setdefault((*keys, priority), queue)
             try:
                 results = await self._write_rows(queue, missing, pending)

@@ -16,7 +16,12 @@ from dualgap.coordinator.state.term import Term
 from dualgap.errors import LostRecordError, UnavailableError
 from dualgap.membership.heartbeats import NodeIdentity
 from dualgap.operations.selection_tasks import PartitionFilters, SelectedRows, SelectPartitions
-from dualgap.operations.worker_calls import create_operation_id, run_hedged_operations
+from dualgap.operations.worker_calls import (
+    AVOIDANCE_SECONDS,
+    create_operation_id,
+    run_hedged_operations,
+)
+from dualgap.operations.worker_links import wait_for_cut_off_workers
 from dualgap.protocol.records import Partition
 from dualgap.rows.row_filter import RowFilter
 from dualgap.runtime.concurrency import get_loop_time, run_blocking
@@ -30,6 +35,7 @@ logger = logging.getLogger(__name__)
 REQUESTS_PER_WORKER = 4
 MIN_HEDGE_SECONDS, HEDGE_SECONDS_PER_ROW = 5.0, 5e-7
 RETRY_TIMEOUT, DELETION_CHECK_SECONDS = 1.0, 1.0
+LINK_PROBE_TIMEOUT = 2.0
 # A scan waits for further selections for a fraction of its duration, by the rows of one worker.
 LINGER_SECONDS_PER_ROW, MAX_LINGER_SECONDS = 3e-8, 5.0
 
@@ -53,9 +59,17 @@ class ScanQueue:
     """Runs one scan at a time. Jobs with a higher priority than its own, if any, suspend it.
 
     A scan retains no rows, so it abandons the requests with a partition that has left datasets.
+    All queues share cut_off_times, in which they note each worker that they find cut off.
     """
 
-    def __init__(self, term: Term, datasets: Sequence[str], priority: int | None) -> None:
+    def __init__(
+        self,
+        term: Term,
+        datasets: Sequence[str],
+        priority: int | None,
+        cut_off_times: dict[str, float],
+    ) -> None:
+        self._cut_off_times = cut_off_times
         self._term, self._datasets, self._priority = term, datasets, priority
         self._waiting: list[_Selection] = []
         self._lock = asyncio.Lock()
@@ -65,7 +79,7 @@ class ScanQueue:
     ) -> dict[Digest, SelectedRows]:
         """All callers lease the same write_sequence. The next one repeats a failed scan.
 
-        The result omits some of sources if a partition was deleted meanwhile.
+        The result omits some of sources if a partition was deleted or a worker cut off meanwhile.
         """
         self._waiting.append(selection := _Selection(sources))
         try:
@@ -123,11 +137,28 @@ class ScanQueue:
                         if any(item.block_list not in stored for item in request.partitions):
                             replies[index] = []
 
+    def _select_workers(self) -> list[NodeIdentity]:
+        workers, times = require_scan_workers(self._term), self._cut_off_times
+        for key in [key for key in times if times[key] < get_loop_time() - AVOIDANCE_SECONDS]:
+            del times[key]
+        return [worker for worker in workers if worker.node_id not in times] or workers
+
+    async def _abandon_cut_off_workers(
+        self, workers: Sequence[NodeIdentity], count: int, replies: dict[int, list[SelectedRows]]
+    ) -> None:
+        """End all count requests. As a holder, such a worker would delay each of them."""
+        node_ids = await wait_for_cut_off_workers(self._term.blobs, workers, LINK_PROBE_TIMEOUT)
+        logger.warning("scan_workers_cut_off workers=%s", sorted(node_ids))
+        self._cut_off_times.update(dict.fromkeys(node_ids, get_loop_time()))
+        replies.update({index: [] for index in range(count)})
+
     async def _run_requests(
         self, filters: Mapping[Partition, Mapping[Digest, RowFilter]], write_sequence: int
     ) -> dict[Digest, SelectedRows]:
-        blobs, workers = self._term.blobs, require_scan_workers(self._term)
-        holders = await run_blocking(HolderIndex, list(self._term.list_cached_keys().values()))
+        blobs, workers = self._term.blobs, self._select_workers()
+        keys_by_id = self._term.list_cached_keys()
+        cached_keys = [keys_by_id.get(worker.node_id, b"") for worker in workers]
+        holders = await run_blocking(HolderIndex, cached_keys)
         block_lists = await read_block_lists(blobs, list(filters))
         row_count = sum(partition.summary.row_count for partition in filters)
         request_size = math.ceil(row_count / (REQUESTS_PER_WORKER * len(workers)))
@@ -152,7 +183,10 @@ class ScanQueue:
         hedge_delay = MIN_HEDGE_SECONDS + HEDGE_SECONDS_PER_ROW * row_count / len(requests)
         early_replies: dict[int, list[SelectedRows]] = {}
         with TaskSet() as tasks:
-            tasks.start_task(self._abandon_requests(requests, early_replies))
+            tasks.start_background_task(self._abandon_requests(requests, early_replies))
+            tasks.start_background_task(
+                self._abandon_cut_off_workers(workers, len(requests), early_replies)
+            )
             replies = await run_hedged_operations(
                 blobs.network,
                 workers,
