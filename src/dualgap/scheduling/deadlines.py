@@ -269,12 +269,6 @@ class AttemptTimes:
             and (0 < progress.fraction < 1 or progress.remaining_seconds)
         }
 
-    def is_computing(self, owner_id: str) -> bool:
-        """Tell whether the owner was last seen past the start of its pull, and had mostly not
-        waited for it. One that cannot reach the servers does little else."""
-        samples = self._progress.get(owner_id, [])[-1:]
-        return any(0 < 2 * item.pull_seconds < item.seconds[0] for item, _ in samples)
-
     def compute_time_limits(self, forecast: Mapping[str, float]) -> dict[str, float]:
         """Return one for each owner whose rows are too slow for a pass without backup tasks.
 

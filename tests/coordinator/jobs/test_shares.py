@@ -14,7 +14,6 @@ from dualgap.training.messages import CacheBlocks, LoadBlocks, MoveBlocks, RunAt
 from dualgap.worker.node import HANDOVER_TIMEOUT
 from tests.coordinator.jobs.experiments import WORKER_COUNT, Experiment
 from tests.coordinator.jobs.support import ENDLESS
-from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.network import LOST, MemoryNetwork
 from tests.simulation.runner import wait_until
 from tests.simulation.workload import Workload
@@ -322,19 +321,29 @@ def test_slow_worker_keeps_a_small_share_and_regains_it_when_it_recovers(experim
     assert not experiment.evicted_ids
 
 
-@mark_known_issue("very-slow-worker-is-evicted")
-def test_very_slow_worker_is_never_evicted(monkeypatch):
-    for seed in 7, 8, 11:
-        with monkeypatch.context() as patch:
-            experiment = ShareExperiment(patch, seed)
+@pytest.mark.parametrize("seed", [4, 5, 7, 8, 11])
+def test_very_slow_worker_is_never_evicted(monkeypatch, seed):
+    experiment = ShareExperiment(monkeypatch, seed)
 
-            async def run_job(experiment=experiment):
-                experiment.machine.loop.slowdown_factor = 20
-                await experiment.run_job("first", gap=1e-6)
+    async def run_job():
+        experiment.machine.loop.slowdown_factor = 20
+        await experiment.run_job("first", gap=1e-6)
 
-            experiment.simulation.run_scenario(run_job)
-        if experiment.evicted_ids:
-            raise KnownIssueError(f"{seed=} evicted {experiment.evicted_ids}")
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids
+    assert 0 < experiment.list_counts()[-1] < EQUAL_COUNT / 2
+
+
+def test_worker_whose_solver_hangs_is_evicted(experiment):
+    """Its heartbeats continue, and it waits for no server."""
+
+    async def hang_solver():
+        experiment.machine.loop.slowdown_factor = 1e9  # It applies to the calls in threads.
+        await experiment.wait_for_rounds(15)
+        assert experiment.evicted_ids[:1] == ["worker-0"]
+        experiment.machine.begin_outage(loses_power=False)
+
+    experiment.run_during_job(hang_solver)
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])

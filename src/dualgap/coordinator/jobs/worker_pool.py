@@ -267,9 +267,7 @@ class WorkerPool:
             if key in members and members[key].last_answered_time > self._attempt_time:
                 if key not in shared_ids:
                     self._throughput.record_missed_attempt(key, missed_delay)
-                if attempt_times.is_computing(key):
-                    self._missed_times.pop(key, None)
-                elif has_speeds:
+                if has_speeds:
                     self._missed_times.setdefault(key, self._attempt_time)
         self._needs_plan = True
         self.update_workers()
@@ -401,12 +399,9 @@ class WorkerPool:
 
     def _check_delay(self, member: Member, deadline_seconds: float) -> None:
         membership, worker_id = self._term.membership, member.identity.node_id
-        if any(
-            item.attempt_id > self._closed_id and item.fraction for item in member.load.progress
-        ):
-            self._missed_times.pop(
-                worker_id, None
-            )  # It has pulled a later model, so it is only slow.
+        for item in member.load.progress:
+            if item.attempt_id > self._closed_id and (item.fraction or item.follows_computation):
+                self._missed_times.pop(worker_id, None)  # It is only slow.
         if membership.time > member.last_heartbeat_time + membership.min_absence_seconds:
             self._missed_times.pop(worker_id, None)  # A pause counts from the last heartbeat.
             # Between two attempts no call fails, and its blocks could load during the commit.
