@@ -10,7 +10,7 @@ from dualgap.errors import ConflictError
 from dualgap.protocol.import_decision import ImportRules, decide_import
 from dualgap.protocol.intervals import count_regular_rows, find_newest_interval
 from dualgap.protocol.records import Dataset, FilePath, Partition
-from dualgap.protocol.windows import NO_WINDOW, Window
+from dualgap.protocol.windows import NO_WINDOW, Window, find_last_retaining_interval
 from dualgap.rows.summary import RowSummary
 from dualgap.training.weighting import compute_weightings
 from tests.known_issues import KnownIssueError, mark_known_issue
@@ -171,6 +171,22 @@ def test_minority_of_a_file_stays_while_it_is_inside_the_window():
         stored, [create_file({0: 1000, 110: 20}), create_file({99: 1000, 101: 1})]
     )
     assert len(result.added) == 2
+
+
+@pytest.mark.parametrize("late_hours", [range(6, 72), range(60, 80), [6, 50]])
+@pytest.mark.parametrize("sentinel", [{}, {10**5: 1}])
+def test_few_current_rows_stay_after_the_expired_peak_of_their_file(late_hours, sentinel):
+    counts = dict.fromkeys(range(6), 3000) | dict.fromkeys(late_hours, 20) | sentinel
+    result = import_files(None, [create_period(0, 72, 2000), campaign := create_file(counts)])
+    assert get_first_hour(result) == 48 and campaign in result.partitions
+    result = import_files(result, create_hours(range(72, 104), 2000))
+    assert campaign not in result.partitions
+
+
+def test_longer_window_reads_a_file_again_for_its_few_late_rows():
+    campaign = create_file(dict.fromkeys(range(6), 3000) | {40: 20, 10**5: 1})
+    result = import_files(None, [create_period(0, 72, 2000), campaign])
+    assert find_last_retaining_interval(campaign, result.window) == 40 * HOUR
 
 
 def test_replacement_ignores_the_stored_window():

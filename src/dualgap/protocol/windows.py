@@ -67,7 +67,8 @@ class Window(NamedTuple):
 
         Stray rows retain one while they are current, which is from min_interval to the interval
         after the newest one of partitions. Beside a large backlog, a file's ordinary rows are stray
-        too, so they are also compared with the row count of a usual file.
+        too, so they are also compared with the row count of a usual file. However few they are,
+        they are correct if hardly any lie in the future, as those of a campaign after its peak.
         """
         if (start := self.min_interval) is None:
             return frozenset()
@@ -83,6 +84,11 @@ class Window(NamedTuple):
                 return True
             counts = count_interval_rows([part], start)
             current_count = sum(count for item, count in counts.items() if item in current)
+            future_count = count_interval_rows(
+                [part], current.stop + MAX_CLOCK_SKEW_SECONDS
+            ).total()
+            if current_count > MAX_LOSS_RATIO * future_count:
+                return True
             return max(2 * counts.total(), MAX_LOSS_RATIO * current_count) > usual_count or any(
                 item in current for item in list_retaining_intervals(part, self.resolution)
             )
@@ -111,6 +117,12 @@ def list_retaining_intervals(partition: Partition, resolution: int) -> list[int]
     limit = find_last_regular_interval(partition, resolution) + MAX_CLOCK_SKEW_SECONDS
     populated = set(IntervalIndex(counts).populated)
     return [start for start in counts if start <= limit or start in populated]
+
+
+def find_last_retaining_interval(partition: Partition, window: Window) -> int:
+    """Return the last interval for which a longer window might retain an expired partition."""
+    expired = (x for x, _ in partition.interval_row_counts if x < (window.min_interval or 0))
+    return max([*list_retaining_intervals(partition, window.resolution), *expired])
 
 
 def move_window(

@@ -8,7 +8,7 @@ from dualgap.ingest.import_planning import compute_file_key
 from dualgap.protocol.file_paths import list_names, list_owned_names
 from dualgap.protocol.import_decision import ImportResult
 from dualgap.protocol.records import Dataset, Partition
-from dualgap.protocol.windows import list_retaining_intervals
+from dualgap.protocol.windows import find_last_retaining_interval
 
 # Each file has about two keys. An older file is parsed again, and then discarded.
 MAX_EXPIRED_KEY_COUNT = 2**18
@@ -52,7 +52,7 @@ def update_expired_files(
     for keys, partition in (*listed, *(((), partition) for partition in result.deleted)):
         if partition.identity in result.expired:
             digests = (path.content_digest for path in partition.paths)
-            last_interval = list_retaining_intervals(partition, result.window.resolution)[-1]
+            last_interval = find_last_retaining_interval(partition, result.window)
             intervals |= dict.fromkeys((*keys, *map(compute_file_key, digests)), last_interval)
     items = sorted(intervals.items(), key=lambda item: item[1])[-MAX_EXPIRED_KEY_COUNT:]
     return {key: interval for key, interval in items if interval < get_min_interval(result)}
