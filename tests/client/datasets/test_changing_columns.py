@@ -100,6 +100,16 @@ def test_renamed_column_is_refused_until_its_new_name_is_listed(
     assert import_hour(5, {}).added
 
 
+def test_new_column_of_all_markets_is_no_renaming(shared_client, unique_name, write_table):
+    def import_markets(hour, names):
+        tables = create_hour(2 * hour).drop_columns("price"), create_hour(2 * hour + 1)
+        paths = [write_table(f"{hour}-{i}", x.rename_columns(names)) for i, x in enumerate(tables)]
+        return shared_client.import_files(unique_name, paths, ReadOptions() if hour else FIRST)
+
+    import_markets(0, {})
+    assert len(import_markets(1, {"trace": "request"}).added) == 2
+
+
 def test_column_may_vanish_beside_known_ones(shared_client, unique_name, write_table):
     shared_client.import_files(unique_name, write_table("0", create_hour(0)), FIRST)
     path = write_table("1", create_hour(1).drop_columns("price"))

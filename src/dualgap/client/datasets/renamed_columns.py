@@ -15,7 +15,10 @@ def update_column_history(
     sources: Sequence[SourceDescription],
     added_indices: Collection[int],
 ) -> ColumnHistory:
-    """Raise ConflictError if an added file loses a feature's column and has an unknown one."""
+    """Raise ConflictError if an added file loses a feature's column and has an unknown one.
+
+    A column is no new name if another added file has it beside the lost ones.
+    """
     if not (specification.has_optional_columns and specification.hashing):
         return history
     features = set(chain(*specification.hashing.list_features()))
@@ -26,9 +29,14 @@ def update_column_history(
     known, absent = set(history.known_columns), history.absent_columns
     for index, source in enumerate(sources):
         known.update(source.stored_columns if index not in added_indices else ())
-    for source in (sources[index] for index in sorted(added_indices)):
+    added = [sources[index] for index in sorted(added_indices)]
+    layouts = {source.stored_columns for source in added}
+    for source in added:
         vanished = (features & known).intersection(source.absent_columns).difference(absent)
-        if vanished and (unknown := source.stored_columns - known - declared):
+        unknown = source.stored_columns - known - declared
+        if vanished and (
+            unknown := unknown.difference(*(names for names in layouts if vanished <= names))
+        ):
             raise ConflictError(
                 f"{source.name}: it lacks the feature columns {sorted(vanished)} and has the new "
                 f"columns {sorted(unknown)}, so one may have been renamed; add the new name to "
