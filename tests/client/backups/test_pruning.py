@@ -19,6 +19,7 @@ from tests.client.backups.support import (
     write_backup,
 )
 from tests.client.backups.support import store as store
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 RELEASED_BACKUP = Path(__file__).parents[2] / "compatibility/fixtures/0.4.0/backups.tar.xz"
 OMISSIONS = {
@@ -162,6 +163,37 @@ def test_copy_retains_the_backup_that_it_appears_to_continue(store, is_restored)
         copies.append(write_backup(store, "ac", store_id="copy", day=day, **options).backup_id)
         assert store.prune_backups(1) == copies[-2:-1]
         verify_backups(store, originals)
+
+
+def test_copy_with_the_same_store_id_retains_backups_of_later_states(store):
+    originals = [write_backup(store, text, sequence=20 + i) for i, text in enumerate(["ab", "ac"])]
+    copy = write_backup(store, "ad", sequence=10)
+    assert store.prune_backups(1) == []
+    write_backup(store, "ad", sequence=11)
+    assert store.prune_backups(1) == [copy.backup_id]
+    verify_backups(store, originals)
+    with pytest.raises(ConflictError, match="2 histories"):
+        store.require_single_history()
+
+
+@mark_known_issue("copy-with-equal-addresses-prunes-backups")
+def test_busy_copy_with_the_same_store_id_retains_the_original(store):
+    write_backup(store, "ab", sequence=20)
+    write_backup(store, "ad", sequence=30)
+    if deleted_ids := store.prune_backups(1):
+        raise KnownIssueError(f"the copy has deleted {deleted_ids}")
+
+
+def test_warning_lists_an_incomplete_backup_that_retains_files(store, caplog):
+    first = write_backup(store, "ab")
+    write_backup(store, "ab", is_completed=False)
+    write_backup(store, "a", cluster_ids=("b", "a"), restored_id=first.backup_id)
+    store.prune_backups(1)
+    for backup_id in caplog.text.rpartition("backups=")[2].strip().split(","):
+        for path in store.location.glob(f"manifests/{backup_id}.*"):
+            path.unlink()
+    store.prune_backups(1)
+    assert read_stored_text(store) == "a"
 
 
 def test_only_one_of_two_clusters_completes_a_first_backup(store):

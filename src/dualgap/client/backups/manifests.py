@@ -50,11 +50,10 @@ def group_histories(
     happens only once that history has a backup that is min_predecessor_age seconds younger.
     """
     histories: list[dict[str, Manifest]] = []
-    origin_histories: dict[tuple[str, str], dict[str, Manifest]] = {}
     for backup_id in sorted(manifests, reverse=True):
         if not (manifest := manifests[backup_id]):
             continue
-        if manifest.origin not in origin_histories:
+        if not (history := next((x for x in histories if _is_ancestor(manifest, x)), {})):
             successors = (
                 history
                 for history in histories
@@ -65,6 +64,11 @@ def group_histories(
             )
             if not (history := next(successors, {})):
                 histories.append(history)
-            origin_histories[manifest.origin] = history
-        origin_histories[manifest.origin][backup_id] = manifest
+        history[backup_id] = manifest
     return histories
+
+
+def _is_ancestor(manifest: Manifest, history: Mapping[str, Manifest]) -> bool:
+    """A copy can have its original's origin. Their sequences then do not follow the ids."""
+    later = next((x for x in reversed(history.values()) if x.origin == manifest.origin), None)
+    return later is not None and manifest.sequence <= later.sequence

@@ -306,12 +306,14 @@ class BackupStore:
                     raise  # Otherwise another pruning may have deleted it.
         else:
             raise UnavailableError(f"{self.location} changed during {MAX_LISTING_COUNT} listings")
-        if others:
-            logger.warning("backups_of_other_histories_retained backups=%s", ",".join(others))
+        origins = {item.origin for history in histories[:1] for item in history.values()}
+        incomplete = self._read_manifests(sorted({*self.list_backup_ids("json")} - {*complete_ids}))
+        other_ids = [key for key, item in incomplete.items() if item and item.origin not in origins]
+        if other_ids := [*others, *other_ids]:
+            logger.warning("backups_of_other_histories_retained backups=%s", ",".join(other_ids))
         if len(retained) < keep_last:
             return []
         oldest_id = min(retained)
-        origins = {item.origin for history in histories[:1] for item in history.values()}
         self._delete_backups(lambda backup_id: backup_id < oldest_id, retained | others, origins)
         return [backup_id for backup_id in own_ids if backup_id < oldest_id]
 
