@@ -48,7 +48,8 @@ class IntervalIndex:
     def __init__(self, counts: Mapping[int, int]) -> None:
         self._starts = sorted(counts)
         self._totals = [0, *accumulate(counts[start] for start in self._starts)]
-        min_count = MIN_POPULATED_ROW_FRACTION * compute_weighted_median(counts.values())
+        self.usual_count = compute_weighted_median(counts.values())
+        min_count = MIN_POPULATED_ROW_FRACTION * self.usual_count
         self.populated = [start for start in self._starts if counts[start] >= min_count]
 
     def count_rows(self, after: int, last: int | None = None) -> int:
@@ -135,6 +136,8 @@ def find_newest_interval(
     index = IntervalIndex(counts)
     span = window or WEIGHTED_HALF_LIFE_COUNT * half_life
     for previous, seconds, later_count in index.iterate_gaps(resolution):
+        if not window and _has_resumed(index, previous, seconds):
+            continue
         row_count = index.count_rows(previous - span, previous)
         kept_count: float = index.count_rows(previous + seconds - span, previous)
         if not window:
@@ -148,6 +151,18 @@ def find_newest_interval(
         if row_count - kept_count > max_ratio * later_count:
             return previous
     return max(index.populated, default=None)
+
+
+def _has_resumed(index: IntervalIndex, previous: int, seconds: int) -> bool:
+    """Whether two ordinary intervals follow a pause within a day, as after a weekend.
+
+    That suffices for ages, which delete nothing.
+    """
+    first = bisect_left(index.populated, previous + 1)
+    stop = bisect_left(index.populated, index.populated[first] + DAY_SECONDS + 1)
+    counts = (index.count_rows(start - 1, start) for start in index.populated[first:stop])
+    ordinary_count = sum(count >= MIN_KEPT_FRACTION * index.usual_count for count in counts)
+    return seconds <= MAX_OUTAGE_SECONDS and ordinary_count > 1
 
 
 def find_single_file_gap(partitions: Iterable[Partition], resolution: int) -> range:
