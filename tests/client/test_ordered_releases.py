@@ -116,3 +116,23 @@ def test_rollback_by_deletion_and_load_holds(
     shared_client.upload_model(unique_name, tmp_path / "good.npz")
     assert not is_released(bad)
     assert is_released(train_model(1, 2))
+
+
+def test_unselected_rows_end_no_rollback(shared_client, unique_name, is_released):
+    def train_market(name, *markets):
+        columns = {
+            "label": np.arange(len(markets)) % 2,
+            "user": [f"user-{index}" for index in range(len(markets))],
+            "market": markets,
+        }
+        options = ReadOptions(attribute_columns=("market",), feature_count=1024)
+        shared_client.import_table(name := f"{unique_name}-{name}", pa.table(columns), options)
+        shared_client.train_model(name, name, where={"market": "pl"})
+        return name
+
+    markets = ["pl", "pl", "us"] * 20
+    first = train_market("first", *markets[:30])
+    assert is_released(first) and is_released(train_market("bad", *markets))
+    shared_client.promote_version(unique_name, first)
+    assert not is_released(train_market("other", *markets, "us"))
+    assert is_released(train_market("new", *markets, "pl"))

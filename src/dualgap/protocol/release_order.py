@@ -79,7 +79,7 @@ def _have_equal_totals(*groups: Sequence[Partition]) -> bool:
     """Compare what a plan has that depends on no order. Sums of floats do, in their last bits."""
     first, second = (
         (
-            sum(part.row_identity.feature_digest for part in group if part.row_identity) % 2**64,
+            sum(map(_get_feature_total, group)) % 2**64,
             _collect_intervals(group),
             math.fsum(part.summary.label_sum for part in group),
             math.fsum(part.summary.weight_sum for part in group),
@@ -87,6 +87,13 @@ def _have_equal_totals(*groups: Sequence[Partition]) -> bool:
         for group in groups
     )
     return first[:2] == second[:2] and all(map(math.isclose, first[2:], second[2:]))
+
+
+def _get_feature_total(partition: Partition) -> int:
+    """The digest in a selected partition includes the rows that the selection omits."""
+    if partition.selection_key:
+        return partition.summary.nonzero_count
+    return partition.row_identity.feature_digest if partition.row_identity else 0
 
 
 def _collect_intervals(partitions: Sequence[Partition]) -> set[int]:
