@@ -68,7 +68,7 @@ def group_histories(
     return histories
 
 
-def _is_ancestor(manifest: Manifest, history: Mapping[str, Manifest]) -> bool:
+def _is_ancestor(manifest: Manifest, history: dict[str, Manifest]) -> bool:
     """A copy can have its original's origin. Their sequences then do not follow the ids."""
     later = next((x for x in reversed(history.values()) if x.origin == manifest.origin), None)
     return later is not None and manifest.sequence <= later.sequence
