@@ -3,14 +3,15 @@
 **Found by** a model tester, on real processes. Release 0.4.0 does not have it.
 
 **Symptom.** A market has rows from 9:00 to 17:00 on weekdays. On Monday at 16:00, `--where market=b2b --half-life 12h` gave Friday's last hour the weight of the current one, 60 times too much, and certified.
+Another tester found the same with two datasets, of which the larger had ended 16 h before the other began.
 
 **Cause.** Ages crossed a gap only once the later rows were half as many as those that would decay. A dataset with only that market has it too.
 
-**Fix.** Ages cross a gap of up to 7 days if two intervals within the next day have a third of the usual rows. Windows keep the stricter rule, because they delete.
+**Fix.** Ages cross a gap of up to 7 days if two intervals within the next day have an eighth of the usual rows. Windows keep the stricter rule, because they delete.
 
 **Rejected.** Taking the origin from the whole dataset fixes only selections, and makes them differ from a job on the same rows in files. The importing machine's clock says nothing in a backtest.
 
 **Test.** Three more cases of `test_ages_count_from_late_rows_only_if_they_carry_the_weight`.
 
-**Cost.** Two full hours with a wrong date, up to 7 days ahead, now decay the real rows unless they are over 14 h ahead of the clock. The first hour after a pause still decays nothing,
+**Cost.** Two such hours with a wrong date, up to 7 days ahead, now decay the real rows unless they are over 14 h ahead of the clock. The first hour after a pause still decays nothing,
 because it is the same input as one file with a wrong date.

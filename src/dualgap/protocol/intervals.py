@@ -161,7 +161,7 @@ def _has_resumed(index: IntervalIndex, previous: int, seconds: int) -> bool:
     first = bisect_left(index.populated, previous + 1)
     stop = bisect_left(index.populated, index.populated[first] + DAY_SECONDS + 1)
     counts = (index.count_rows(start - 1, start) for start in index.populated[first:stop])
-    ordinary_count = sum(count >= MIN_KEPT_FRACTION * index.usual_count for count in counts)
+    ordinary_count = sum(MAX_LOSS_RATIO * count >= index.usual_count for count in counts)
     return seconds <= MAX_OUTAGE_SECONDS and ordinary_count > 1
 
 
