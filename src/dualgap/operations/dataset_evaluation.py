@@ -44,6 +44,13 @@ def validate_dataset(
     name: str, dataset: Dataset, specification: FeatureSpecification, loss: Loss
 ) -> None:
     """Refuse a dataset on which a model with specification and loss cannot be evaluated."""
+    _require_compatible_rows(name, dataset, specification, loss)
+    _require_trained_features(name, dataset, specification)
+
+
+def _require_compatible_rows(
+    name: str, dataset: Dataset, specification: FeatureSpecification, loss: Loss
+) -> None:
     require_same_specification(
         dataset.specification, specification, f"dataset {name!r}", "the model"
     )
@@ -51,7 +58,12 @@ def validate_dataset(
         raise InvalidInputError(f"dataset {name!r} has no rows")
     if any(part.negative_sampling_rate != 1 for part in dataset.partitions):
         require_sampling_support(loss)
-    # Only the scoring of files can omit the features that a model lacks.
+
+
+def _require_trained_features(
+    name: str, dataset: Dataset, specification: FeatureSpecification
+) -> None:
+    """Only the scoring of files can omit the features that a model lacks."""
     if unknown := sorted(dataset.list_present_features() - specification.list_typed_features()):
         recorded = tuple(part for part in dataset.partitions if part.feature_presence)
         if not replace(dataset, partitions=recorded).list_present_features().intersection(unknown):
@@ -124,7 +136,9 @@ async def evaluate_dataset(
         selected = replace(selected, specification=selected.specification.select_label(model_label))
     if not is_validated:
         _require_model_label(name, selected, index.specification)
-        validate_dataset(name, selected, index.specification, index.objective.loss)
+        _require_compatible_rows(name, selected, index.specification, index.objective.loss)
+        if selection.has_all_rows:
+            _require_trained_features(name, selected, index.specification)
     block_lists = list(await read_block_lists(blobs, partitions))
     blocks = enumerate_blocks(partitions, block_lists, dataset.min_interval)
     queries, query_indices = dict[BlockQuery, int](), list[int]()
@@ -164,6 +178,12 @@ async def evaluate_dataset(
     )
     if not (total.sums.row_count or selection.has_all_rows):
         raise selection.create_empty_error()
+    if not (is_validated or selection.has_all_rows):
+        # Only the scan tells which partitions have selected rows.
+        stops = np.cumsum([len(block_list.blocks) for block_list in block_lists])
+        indices = np.unique(stops.searchsorted(total.block_ids, "right")).tolist()
+        scanned = selection.replace_partitions(tuple(partitions[item] for item in indices))
+        _require_trained_features(name, scanned, index.specification)
     return total, unmatched
 
 

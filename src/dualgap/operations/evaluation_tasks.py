@@ -86,7 +86,8 @@ async def evaluate_blocks(
         for blocks in batches:
             runs = await map_packed_blocks(select_runs, source, blocks, threads.count + 1)
             matches = tuple(chain.from_iterable(run.value_matches for run in runs))
-            parts = [total, BlockMetrics(model.metadata, MetricSums(), value_matches=matches)]
+            selected_ids = tuple(block.block_id for run in runs for block in run.blocks)
+            parts = [total, BlockMetrics(model.metadata, MetricSums(), {}, matches, selected_ids)]
             if runs := [run for run in runs if run.blocks]:
                 is_sampled = request.class_labels is not None
                 parts += await run_blocking(_sum_runs, model, runs, is_sampled, threads)

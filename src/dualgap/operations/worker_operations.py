@@ -19,10 +19,13 @@ from dualgap.transport.calls import Request
 
 
 class BlockMetrics(msgspec.Struct, frozen=True):
+    """block_ids are those of the blocks that have selected rows."""
+
     metadata: ModelMetadata
     sums: MetricSums
     groups: dict[str, MetricSums] = {}
     value_matches: tuple[ValueMatches, ...] = ()
+    block_ids: tuple[int, ...] = ()
 
 
 def merge_block_metrics(parts: Sequence[BlockMetrics]) -> BlockMetrics:
@@ -31,6 +34,7 @@ def merge_block_metrics(parts: Sequence[BlockMetrics]) -> BlockMetrics:
         merge_metric_sums(part.sums for part in parts),
         merge_groups(part.groups for part in parts),
         merge_value_matches(chain.from_iterable(part.value_matches for part in parts)),
+        tuple(chain.from_iterable(part.block_ids for part in parts)),
     )
 
 

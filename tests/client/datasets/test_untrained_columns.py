@@ -77,6 +77,19 @@ def test_column_of_unselected_rows_has_no_features(
     assert depends_on_columns(client, name)
 
 
+@pytest.mark.parametrize("selection", [{"where": "market=de"}, {"label_column": "conversion"}])
+def test_partition_without_selected_rows_refuses_no_evaluation(
+    shared_client, unique_name, selection
+):
+    client, name = shared_client, unique_name
+    client.import_table(name, create_table(0).filter(~IS_GERMAN & ~HAS_CONVERSION), OPTIONS)
+    client.import_table(name, create_table(1, ~EVERY_ROW), OPTIONS)
+    client.train_model(name, name, **selection)
+    assert client.evaluate_version(name, name, **selection)["row_count"] == ROW_COUNT // 2
+    with pytest.raises(ConflictError, match="features of price; tags"):
+        client.evaluate_version(name, name, label_column="label", where="market=fr")
+
+
 @pytest.mark.parametrize("is_one_file", [False, True])
 def test_column_of_expired_rows_has_no_features(shared_client, unique_name, is_one_file):
     client, name = shared_client, unique_name
