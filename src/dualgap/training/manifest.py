@@ -142,7 +142,7 @@ class Manifest(msgspec.Struct, frozen=True):
     has_verified_sums is false if release 0.2.0 wrote the manifest, whose sums may then be wrong.
     """
 
-    record_version: ClassVar[int] = 3
+    record_version: ClassVar[int] = 4
     plan: Digest
     round: int
     groups: tuple[DualGroup, ...]
