@@ -394,3 +394,11 @@ The same layout, on other processors. The median steps of a refresh took 3.4 s i
 | The pass's tail | 3 to 4.5 | Machines with 1.7 times the median's core-seconds. A backup task takes about as long as their delay |
 | The pull | 2.3 to 2.9 | [About 1.5 bytes per feature](coded-models.md) through the servers' links take 1.8 s |
 | Submission, loads and statistics | 6.5 to 9.4, against 1 | The median worker needs 1 s. The leader's plan and 400 loads take 2.4 s, and the last worker 2.5 to 4 s more |
+
+## Questions for the elastic net on 400 workers
+
+With `l1 = l2 = 1/n`, release 0.4.0 still had the trivial gap after nine rounds on 4e9 rows. One machine holds a sixtieth of those rows, and the job's settings depend on the rows per worker and per feature.
+
+1. Does the job certify with the new cycle, and in the predicted 7 to 11 rounds? Does an audit match?
+2. Does admission accept it, and do the workers stay within 3,700 MB?
+3. How many passes does its refresh take?
