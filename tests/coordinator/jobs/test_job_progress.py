@@ -9,8 +9,8 @@ from dualgap.coordinator.web.metrics import CommittedState, Snapshot
 from dualgap.protocol import api
 from dualgap.protocol.records import Root
 from dualgap.protocol.views import describe_job_status
+from tests.coordinator.jobs.job_cluster import JobCluster
 from tests.coordinator.jobs.support import ENDLESS
-from tests.coordinator.jobs.test_job_waits import JobCluster
 from tests.simulation.runner import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
