@@ -8,6 +8,7 @@ import pytest
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.runtime.concurrency import get_loop_time
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -102,6 +103,19 @@ def test_leader_steps_down_if_its_workers_reach_no_server(reached_count):
         )
     )
     assert pause <= 4.5 and election_count == 1 and node_ids == workers[:reached_count]
+
+
+@mark_known_issue("step-down-and-probes-are-sequential")
+def test_commits_resume_within_three_seconds_if_the_leaders_workers_reach_no_server():
+    pause, _, _ = measure_longest_pause(
+        lambda _, leader: [
+            *((f"worker-{index}", "server") for index in (0, 1)),
+            *((leader.address, f"worker-{index}") for index in (2, 3)),
+        ],
+        seconds=8.0,
+    )
+    if pause > 3.0:
+        raise KnownIssueError(f"{pause=:.1f} s")
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from dualgap.storage.digests import compute_digest
 from dualgap.storage.records import encode_record
 from dualgap.training.manifest import Manifest, Plan
 from tests.coordinator.support import create_simulation, run_steps
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation import datasets
 from tests.simulation.datasets import LOG_HOURS
 from tests.simulation.history import History
@@ -84,6 +85,25 @@ def test_selection_is_submitted_with_a_cut_off_worker(simulation, has_imports):
         done, _ = await asyncio.wait(tasks, timeout=40, return_when=asyncio.FIRST_COMPLETED)
         assert done, "the job was not queued within timeout=40 s"
         done.pop().result()
+
+    run_steps(simulation, submit_job)
+
+
+@mark_known_issue("selection-trails-continuous-imports")
+def test_selection_is_submitted_if_its_scans_are_slower_than_the_imports(simulation):
+    async def import_periodically():
+        for row_count in itertools.count(21):
+            await import_partition(simulation, row_count)
+            await asyncio.sleep(1)
+
+    async def submit_job():
+        await import_partition(simulation, 20)
+        simulation.cluster.bus.rules.append(lambda *call: 2.0 * (call[2] == "SelectPartitions"))
+        coroutines = submit_selection(simulation, ("de",)), import_periodically()
+        tasks = list(map(asyncio.create_task, coroutines))
+        if not (await asyncio.wait(tasks, timeout=20, return_when=asyncio.FIRST_COMPLETED))[0]:
+            raise KnownIssueError("the job was not queued within timeout=20 s")
+        tasks[0].result()
 
     run_steps(simulation, submit_job)
 
