@@ -15,6 +15,7 @@ import xxhash
 from dualgap import predict_row, predict_table
 from dualgap.errors import InvalidInputError
 from dualgap.formats.tables import hashing
+from dualgap.scoring.batch_scoring import predict_rows
 from tests.formats.comparison import (
     MODULUS,
     compute_key,
@@ -146,6 +147,20 @@ def test_batches_of_crossed_lists_have_a_bounded_size(path, monkeypatch, suffix)
         read_file(path, **options | {"max_invalid_rows": 0})
     assert (predict_table(columns, model) == expected).all()
     assert max(sizes) <= 2000
+
+
+def test_request_crosses_long_lists_in_kernels(path, monkeypatch):
+    def hash_key(*arguments):
+        calls.append(arguments)
+        return xxhash.xxh64_intdigest(*arguments)
+
+    rows = [{"a": list(range(count)), "b": [3, 4, 5], "c": ["x", "y"]} for count in (1, 20, 50)]
+    columns = pa.Table.from_pylist(rows).to_pydict() | {"label": [0, 1, 1]}
+    model, calls = create_table_model(path, columns, crosses=[("a", "b", "c")]), []
+    expected = [predict_row(row, model) for row in rows]
+    monkeypatch.setattr("dualgap.scoring.row_scoring.xxh64_intdigest", hash_key)
+    assert predict_rows(rows, model) == expected
+    assert len(calls) < 20
 
 
 def test_integer_list_can_be_numeric_and_transformed(path):

@@ -68,7 +68,7 @@ def test_batch_has_the_predictions_or_the_first_error_of_its_rows(model, column_
             except InvalidInputError as error:
                 errors.append(f"row index {index + 1}: {error}")
         with monkeypatch.context() as patch:
-            patch.delattr(batch_scoring, "predict_row")  # Valid rows must not need it.
+            patch.delattr(batch_scoring, "score_row")  # Valid rows must not need it.
             assert predict_rows(valid_rows, model) == expected, cells
         if errors:
             with pytest.raises(InvalidInputError) as raised:

@@ -6,6 +6,7 @@ Here all categorical columns of one type share those calls.
 
 import contextlib
 import itertools
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
@@ -23,13 +24,15 @@ from dualgap.scoring.row_scoring import (
     RowLayout,
     convert_margin,
     find_layout,
-    predict_row,
+    list_cross_weights,
+    score_row,
     select_lookup,
     sum_numbers,
 )
 
 Row = Mapping[Any, Any]
 MIN_BATCH_ROW_COUNT = 12  # Fewer rows are faster one at a time.
+MIN_KERNEL_CROSS_SIZE = 32  # A smaller cross of one row is faster in Python.
 
 
 def predict_rows(rows: Iterable[Row], model: Model) -> list[float]:
@@ -37,7 +40,7 @@ def predict_rows(rows: Iterable[Row], model: Model) -> list[float]:
     predictions: list[float] = []
     for row_keys, group in itertools.groupby(rows, tuple):
         batch = list(group)
-        # After an error, predict_row finds the row and the cause.
+        # After an error, score_row finds the row and the cause.
         with contextlib.suppress(InvalidInputError):
             if len(batch) >= MIN_BATCH_ROW_COUNT:
                 layout = find_layout(model.metadata.specification, row_keys)
@@ -46,7 +49,7 @@ def predict_rows(rows: Iterable[Row], model: Model) -> list[float]:
                     continue
         try:
             for row in batch:
-                predictions.append(predict_row(row, model))
+                predictions.append(score_row(row, model, _list_cross_weights))
         except InvalidInputError as error:
             raise InvalidInputError(f"row index {len(predictions)}: {error}") from None
     return predictions
@@ -57,6 +60,19 @@ def load_batch_kernels(model: Model) -> None:
     load_hashing_kernels()
     hash_categories(pa.array([False]), "", "integer", np.zeros(1, np.uint64))
     model.sparse_weights.take(np.zeros(1, np.int64))
+
+
+def _list_cross_weights(columns: list[list[int]], model: Model) -> list[float]:
+    """A request of 1 MiB can have 1e7 features in its crosses of lists."""
+    if math.prod(map(len, columns)) < MIN_KERNEL_CROSS_SIZE:
+        return list_cross_weights(columns, model)
+    keys, *others = (np.array(column, np.uint64) for column in columns)
+    for right in others:
+        left_offsets, right_offsets = np.array([[0, len(keys)], [0, len(right)]])
+        keys = cross_keys(left_offsets, keys, right_offsets, right, len(keys) * len(right))
+    features = keys % get_hashing(model.metadata.specification).modulus
+    weights: list[float] = model.sparse_weights.take(features.view(np.int64)).tolist()
+    return weights
 
 
 def _predict_flat_rows(rows: Sequence[Row], layout: RowLayout, model: Model) -> list[float]:

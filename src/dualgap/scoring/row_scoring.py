@@ -42,6 +42,16 @@ class RowLayout(NamedTuple):
 
 def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     """Score a mapping from column names to cells, as predict_table scores a table of that row."""
+    return score_row(row, model, list_cross_weights)
+
+
+def score_row(
+    row: Mapping[Any, Any],
+    model: Model,
+    list_weights: Callable[[list[list[int]], Model], list[float]],
+) -> float:
+    """list_weights has the results of list_cross_weights."""
+    crossed_weights: list[float] = []
     specification = model.metadata.specification
     hashing = get_hashing(specification)
     get_weight, modulus = select_lookup(model, hashing), hashing.modulus
@@ -62,8 +72,12 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
                 margin += get_weight(key % modulus) * value
         keys = [key for name in hashing.categorical_columns for key in column_keys.get(name, ())]
         for cross in hashing.crosses:
-            keys += _cross_keys(column_keys, cross)
-    return convert_margin(margin + sum([get_weight(key % modulus) for key in keys]), model)
+            columns = [column_keys.get(name, []) for name in cross]
+            if count := math.prod(map(len, columns)):
+                validate_cross_size(count, cross)
+                crossed_weights += list_weights(columns, model)
+    weights = [get_weight(key % modulus) for key in keys]
+    return convert_margin(margin + sum(weights + crossed_weights), model)
 
 
 def select_lookup(model: Model, hashing: ColumnHashing) -> Callable[[int], float]:
@@ -126,14 +140,13 @@ def _hash_categories(
     return column_keys
 
 
-def _cross_keys(column_keys: Mapping[str, list[int]], cross: tuple[str, ...]) -> list[int]:
-    keys, *others = columns = [column_keys.get(name, []) for name in cross]
-    if not (count := math.prod(map(len, columns))):
-        return []
-    validate_cross_size(count, cross)
+def list_cross_weights(columns: list[list[int]], model: Model) -> list[float]:
+    """columns has the keys of each crossed column."""
+    (keys, *others), hashing = columns, get_hashing(model.metadata.specification)
     for right in others:
         keys = [xxh64_intdigest(item.to_bytes(8, "little"), key) for key in keys for item in right]
-    return keys
+    get_weight, modulus = select_lookup(model, hashing), hashing.modulus
+    return [get_weight(key % modulus) for key in keys]
 
 
 def _get_weight_or_zero(model: Model, index: int) -> float:
