@@ -28,6 +28,7 @@ from benchmarks.memory_limit import COMMAND, ROLES, create_cgroup, run_node
 from dualgap import Client
 from dualgap.cli.role import MIN_MEMORY_LIMIT
 from dualgap.cluster.memory_limit import PROCESS_BYTES
+from dualgap.ingest.parser_pool import BYTES_PER_THREAD, PARSER_BYTES
 from dualgap.protocol.records import JobOptions
 from dualgap.runtime.parallel import count_cores
 from dualgap.training import memory
@@ -48,6 +49,7 @@ OBJECTIVES: dict[str, dict[str, str]] = {
 }
 PARTITION_COUNT, LIMITED_ROLES, SAMPLE_SECONDS = 8, ("server", "worker"), 0.01
 UNCERTIFIED_STATUS, LIMIT_GRANULARITY, HEARTBEAT_WAIT_SECONDS = 3, 2**20, 2
+MIN_IMPORTING_LIMIT = PROCESS_BYTES + PARSER_BYTES + BYTES_PER_THREAD
 
 
 def write_files(directory: Path, name: str, row_count: int) -> list[str]:
@@ -180,6 +182,8 @@ def check_input(arguments: argparse.Namespace, name: str) -> Iterator[bool]:
                 ]
                 wait_for_nodes(arguments.port)
                 for stage, commands in list_stages(objective, files, import_options).items():
+                    if stage == "import" and limits["worker"] < MIN_IMPORTING_LIMIT:
+                        continue
                     start_time = time.monotonic()
                     has_succeeded, peaks = run_stage(url, commands, groups, nodes)
                     is_alive = all(node.poll() is None for node in nodes)

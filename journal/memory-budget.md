@@ -40,3 +40,4 @@ One worker with two threads and one server. Peaks of anonymous memory in MB, of 
 killed the worker. The job now keeps its demand.
 
 Both measured layouts keep their ranked copies, also with L1 on 400 workers, which `test_measured_layouts_keep_their_ranked_copies` checks from the estimates.
+One thread ran an elastic net on 1e7 rows with 2.2e7 features in a cgroup of 3.7 GB. It peaked at 2.2 GB of anonymous memory, and at 2.9 GB of RSS with an evaluation and an audit.

@@ -12,3 +12,6 @@ and is killed by `import --on-workers` of the same files.
 **Tests.** `tests/worker/test_operation_memory.py`, and `python -m benchmarks.admission`.
 
 **Cost.** A worker that lacks the memory runs fewer parsers and shards at once. If one operation does not fit beside a running job, that job waits for it.
+A worker with less than 0.72 GB refuses to parse a file of more than 2 to 4 MB, because one parser killed a worker with 516 MB.
+
+**Failed attempt.** With an eighth of the batch size, reading a Parquet file still took 180 MB instead of 308, and a third more time. Lower `malloc` thresholds saved 17 MB.

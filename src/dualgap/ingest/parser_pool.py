@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.errors import UnavailableError
+from dualgap.errors import MemoryFullError, UnavailableError
 from dualgap.files.listing import FileState
 from dualgap.files.locations import parse_location
 from dualgap.ingest.import_planning import PartitionPlan, SourceDescription, SourceFile
@@ -115,7 +115,7 @@ class ParserPool:
     """Forks up to process_count parsers as they are needed.
 
     A request runs in the context that reserve_memory returns for its estimated bytes. It has at
-    most the threads that fit memory_byte_count.
+    most the threads that fit memory_byte_count, and is refused if one does not.
     """
 
     def __init__(
@@ -126,6 +126,7 @@ class ParserPool:
         memory_byte_count: float = math.inf,
     ) -> None:
         self._fork_parser, self._reserve_memory = fork_parser, reserve_memory
+        self._memory_byte_count = memory_byte_count
         self._max_thread_count = max(1, (memory_byte_count - PARSER_BYTES) / BYTES_PER_THREAD)
         self.process_count = process_count
         self._semaphore = asyncio.Semaphore(process_count)
@@ -185,7 +186,13 @@ class ParserPool:
                 request = replace(request, thread_count=max(request.thread_count, share))
             if isinstance(request, ParseFile) and request.thread_count > self._max_thread_count:
                 request = replace(request, thread_count=int(self._max_thread_count))
-            async with self._reserve_memory(_estimate_parser_bytes(request)):
+            if (byte_count := _estimate_parser_bytes(request)) > self._memory_byte_count:
+                raise MemoryFullError(
+                    f"a parser needs {byte_count / 1e9:.2f} GB of memory beside the worker's "
+                    f"process, which leaves {self._memory_byte_count / 1e9:.2f} GB; give the "
+                    "worker more, or import without --on-workers"
+                )
+            async with self._reserve_memory(byte_count):
                 yield request
         finally:
             self._semaphore.release()
