@@ -10,7 +10,7 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TextIO
 
 # Parameter numbers from malloc.h.
@@ -94,7 +94,7 @@ def exclude_unused_modules() -> None:
     sys.meta_path.insert(0, _ExcludingFinder())
 
 
-async def run_rare_collections() -> None:
+async def run_rare_collections(after_collection: Callable[[], None] = lambda: None) -> None:
     """Replace the automatic full collections of reference cycles, which stall the event loop.
 
     With large jobs, each takes 30 to 160 ms, and the default thresholds start one in most bursts
@@ -106,6 +106,7 @@ async def run_rare_collections() -> None:
         while True:
             await asyncio.sleep(FULL_COLLECTION_SECONDS)
             gc.collect()
+            after_collection()
     finally:
         gc.set_threshold(*thresholds)
 

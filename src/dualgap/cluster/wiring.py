@@ -40,6 +40,7 @@ from dualgap.transport.http import (
 from dualgap.transport.listener import bind_socket, open_listener
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import load_tls
+from dualgap.worker.free_memory import trim_heap
 from dualgap.worker.node import Worker
 
 # Threads beyond one per core, so that a long computation does not block every short one.
@@ -101,7 +102,8 @@ async def serve_role(
                 if tls:
                     tasks.start_background_task(connect_to_peers(network, node))
                 if isinstance(node, Coordinator):
-                    tasks.start_background_task(run_rare_collections())
+                    # Rare large steps fragment its heap, and no round depends on reusing pages.
+                    tasks.start_background_task(run_rare_collections(trim_heap))
                 run_task = tasks.start_task(node.run())
                 try:
                     await asyncio.shield(run_task)
