@@ -2,8 +2,8 @@
 
 Usage: DUALGAP_CLUSTER=URL run_state.py QUERY ARGUMENT...
 
-job-id RUN DATASET...       RUN, or RUN+2 and so on once the rows have changed or the job has failed
-release JOB_ID MODEL        The retained version of MODEL that the job has trained, if any
+job-id RUN DATASET...       RUN, or RUN+2 and so on after changed rows, a failure or a loss
+release JOB_ID MODEL        The readable version of MODEL that the job has trained, if any
 later-job RUN MODEL LOG     A job of a later run that has been released as MODEL, if any
 check-holdout PATH DATASET  Exits with 1 unless PATH has rows, and DATASET has none of its files
 wait MODEL                  Waits for the job of MODEL that a killed run has left active, if any
@@ -23,16 +23,16 @@ from collections.abc import Callable
 from pathlib import Path
 
 from dualgap import Client
-from dualgap.errors import DualgapError
+from dualgap.errors import DualgapError, LostRecordError
 from dualgap.protocol.duplicates import remove_duplicates
-from dualgap.protocol.records import Dataset, Job, Partition
+from dualgap.protocol.records import Dataset, Job, Partition, Version
 
 
 def choose_job_id(client: Client, run: str, *datasets: str) -> str:
     current = {name: client.get_dataset(name) for name in datasets}
     jobs = [job for job in client.list_jobs() if job.options.job_id.startswith(run)]
-    certified = {(item.model, item.job) for item in client.list_versions() if item.certified}
-    releases = certified - {(job.options.model, job.options.job_id) for job in jobs}
+    certified = {(item.model, item.job): item for item in client.list_versions() if item.certified}
+    releases = certified.keys() - {(job.options.model, job.options.job_id) for job in jobs}
     # The release of a later attempt has superseded the earlier ones, even if their rows return.
     matches = (re.fullmatch(rf"{re.escape(run)}\+(\d+)", job_id) for _, job_id in releases)
     first_attempt = max((int(match[1]) for match in matches if match), default=1)
@@ -46,7 +46,33 @@ def choose_job_id(client: Client, run: str, *datasets: str) -> str:
     job_ids = (
         f"{run}+{number}" if number > 1 else run for number in itertools.count(first_attempt)
     )
-    return next(job_id for job_id in job_ids if job_id not in obsolete_ids)
+    results = {
+        job.options.job_id: certified.get((job.options.model, job.options.job_id)) for job in jobs
+    }
+    return next(
+        job_id
+        for job_id in job_ids
+        if job_id not in obsolete_ids
+        if not (version := results.get(job_id)) or is_version_intact(client, version)
+    )
+
+
+def is_version_intact(client: Client, version: Version) -> bool:
+    """A version that has lost only its duals is readable, but fails its audit."""
+    if not has_weights(client, version.model, version.version):
+        return False
+    is_auditable = bool(version.manifest) and not version.is_weights_only
+    if not is_auditable or client.get_status().missing_blob_count == 0:
+        return True
+    return client.audit_version(version.model, version.version).is_match
+
+
+def has_weights(client: Client, model: str, version: int) -> bool:
+    try:
+        client.download_model(model, version)
+    except LostRecordError:
+        return False
+    return True
 
 
 def has_current_rows(client: Client, job: Job, datasets: dict[str, Dataset]) -> bool:
@@ -78,7 +104,8 @@ def find_release(client: Client, job_id: str, model: str) -> str:
     has_same_rows = digests.get(job_id) and digests[job_id] == digests.get(latest_id)
     if has_same_rows and is_job_of(latest_id, {remove_attempt(job_id)}):
         job_id = latest_id
-    return str(releases.get(job_id, ""))
+    release = releases.get(job_id)
+    return str(release) if release and has_weights(client, model, release) else ""
 
 
 def wait_for_model(client: Client, model: str) -> str:

@@ -14,8 +14,8 @@ import pytest
 from scipy.special import logit
 from sklearn.metrics import log_loss
 
-from dualgap import ModelReader, create_job_options, load_model, predict_table
-from dualgap.errors import NotCertifiedError
+from dualgap import Client, LocalCluster, ModelReader, create_job_options, load_model, predict_table
+from dualgap.errors import LostRecordError, NotCertifiedError
 from tests.client.problems import create_problem
 from tests.coordinator.web.helpers import ENDLESS_OPTIONS
 from tests.files.object_stores import bucket as bucket
@@ -179,6 +179,37 @@ def test_sliding_window_from_raw_logs_to_rollback(
     shared_client.delete_model("hourly-staging")
     retrain_model(hour_count=0, min_auc=0.6)
     assert shared_client.get_version("hourly").version == 4
+
+
+@pytest.mark.parametrize("model", ["hourly", "bids"])
+def test_repeated_run_replaces_lost_weights(environment, run_program, tmp_path, model):
+    logs, holdout = tmp_path / "logs", tmp_path / "holdout.tsv"
+    run_program(sys.executable, EXAMPLES / "write_logs.py", logs, "4")
+    command, datasets = (EXAMPLES / "retrain.sh", logs), ["hourly-window"]
+    if model == "bids":
+        (logs / "hour-0003.tsv").rename(holdout)
+        command = EXAMPLES / "pipeline.sh", "first", logs, holdout, tmp_path / "bids.npz"
+        datasets = ["bids", "bids-holdout"]
+    with (
+        LocalCluster.start(tmp_path / "cluster", 1) as cluster,
+        Client(cluster.urls, retry_timeout=60) as client,
+    ):
+        environment["DUALGAP_CLUSTER"] = cluster.url
+        run_program(*command)
+        cluster.kill_nodes(["server-0"])
+        (server_directory,) = tmp_path.glob("cluster/**/server-0")
+        shutil.rmtree(server_directory)
+        run_program("dualgap", "node", "declare-lost", "server-0")
+        cluster.restart_nodes(["server-0"])
+        with pytest.raises(LostRecordError):
+            client.download_model(model)
+        for dataset in datasets:
+            client.delete_dataset(dataset)
+        # A new leader reports a missing blob as unavailable until it has discovered all servers.
+        wait_until(lambda: subprocess.run(command, env=environment).returncode != 4)
+        assert client.download_model(model).metadata.version == 2
+        run_program(*command)
+        assert client.get_version(model).version == 2
 
 
 def test_job_id_changes_after_an_uncertified_job(environment, shared_client, unique_name):

@@ -33,6 +33,8 @@ def is_newer(source: Version, record: ModelRecord, rows: Mapping[Digest, Dataset
         if any(time is not None and own_interval + window.resolution <= time for time in times):
             return False
         if record.versions and not compared and record.last_release_time is not None:
+            if not _is_rolled_back(record):  # The plan of the last release is lost.
+                return own_interval + window.resolution > record.last_release_time
             return own_interval > record.last_release_time  # A loaded version names no rows.
     released = [rows[item.manifest].partitions for item in compared]
     return not (released and _is_rolled_back(record)) or _has_new_rows(
