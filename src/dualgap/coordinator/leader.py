@@ -54,6 +54,7 @@ LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys([api.HashOldPartitions, api.ListCachedBlocks], Access.OPERATOR),
     AreBlobsReachable: Access.OPERATOR,
     **dict.fromkeys([snapshots.TakeSnapshot, snapshots.CheckRestore], Access.OPERATOR),
+    snapshots.DescribeLostBlob: Access.OPERATOR,
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
@@ -154,6 +155,8 @@ class Leader:
                 return writer.release_import_lease(request.lease_id)
             case snapshots.TakeSnapshot():
                 return await self._snapshots.take_snapshot(request.lease_id)
+            case snapshots.DescribeLostBlob():
+                return await self._snapshots.describe_loss({request.digest})
             case snapshots.CheckRestore():
                 root = await self._term.reader.include_archived_models(writer.root)
                 return snapshots.check_restore(root, request.source)

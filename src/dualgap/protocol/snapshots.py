@@ -36,6 +36,14 @@ class TakeSnapshot(Request[Snapshot], frozen=True):
     lease_id: str
 
 
+class DescribeLostBlob(Request[str], frozen=True):
+    """Name the datasets, versions and jobs that reference the blob, and the remedies."""
+
+    has_idle_timeout = True
+
+    digest: Digest
+
+
 class RestoreSource(msgspec.Struct, frozen=True):
     backup_id: str
     cluster_id: str

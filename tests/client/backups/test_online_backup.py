@@ -334,7 +334,7 @@ def test_backup_of_lost_rows_is_refused(tmp_path):
         stream.write(b"corrupt")
     with LocalCluster.start(tmp_path / "cluster", None) as cluster, Client(cluster.urls) as client:
         wait_until(lambda: client.get_status().missing_blob_count)
-        with pytest.raises(LostRecordError, match="backup would be incomplete"):
+        with pytest.raises(LostRecordError, match="belongs to dataset 'rows'"):
             client.create_backup(tmp_path / "backups")
     assert Client.list_backups(tmp_path / "backups") == []
 

@@ -6,8 +6,11 @@ import pytest
 
 from dualgap.consensus.witness_record_file import SLOT_NAMES, WitnessRecordFile
 from dualgap.coordinator.state import node_registry
+from dualgap.coordinator.state.references import ManifestReferences
 from dualgap.errors import LostRecordError, UnavailableError
 from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from dualgap.protocol.snapshots import DescribeLostBlob, TakeSnapshot
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs, PutBlob, ReplicateBlobs
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
@@ -17,6 +20,7 @@ from tests.consensus.cluster_operator import Operator, copy_disks, erase_disks, 
 from tests.coordinator.support import create_simulation, remove_blob, run_steps, train_model
 from tests.simulation.cluster import Machine
 from tests.simulation.network import LOST
+from tests.simulation.runner import wait_until
 from tests.storage.support import inject_errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -39,6 +43,53 @@ def test_version_with_lost_weights_is_not_promoted(is_index_lost):
         assert "served" not in simulation.history.states[-1].root.models
 
     run_steps(simulation, promote_version)
+
+
+def test_refused_rollback_of_a_protected_model_names_its_source():
+    simulation, client, servers = create_simulation(coordinator_count=1)
+
+    async def promote_version():
+        source = (await train_model(simulation)).models["model"].versions[-1]
+        await client.send_change(api.SubmitJob(JobOptions("b", "other", ("window",), gap=0.01)))
+        await wait_until(lambda: simulation.history.states[-1].find_version("other", "certified"))
+        await client.send_change(api.PromoteVersion("served", "other", "certified"))
+        await client.send_change(api.ConfigureModel("served", is_protected=True))
+        remove_blob(servers, source.weights)
+        with pytest.raises(LostRecordError, match=f"version {source.version} of model 'model'"):
+            request = api.PromoteVersion("served", "model", "certified")
+            await client.network.call("coordinator-0", request, 30.0)
+
+    run_steps(simulation, promote_version)
+
+
+@pytest.mark.parametrize("is_manifest_lost", [False, True])
+def test_failed_backup_names_the_version_that_has_lost_its_duals(is_manifest_lost):
+    simulation, client, servers = create_simulation(coordinator_count=1)
+
+    async def describe_loss():
+        version = (await train_model(simulation)).models["model"].versions[-1]
+        blobs = BlobClient(client.network)
+        blobs.server_set = servers[0].node.blobs.server_set
+        manifest = await blobs.get_record(version.manifest, ManifestReferences, 1.0)
+        digest = version.manifest if is_manifest_lost else manifest.groups[0].chain[-1].blob
+        remove_blob(servers, digest)
+        (leader,) = simulation.cluster.list_leaders()
+        leader.begin_outage(loses_power=False)
+        leader.end_outage()
+        await asyncio.sleep(10.0)
+        if is_manifest_lost:
+            with pytest.raises(UnavailableError) as failure:
+                await client.network.call("coordinator-0", TakeSnapshot("lease"), 30.0)
+            description = str(failure.value)
+        else:
+            description = await client.network.call("coordinator-0", DescribeLostBlob(digest), 30.0)
+        assert f"version {version.version} of model 'model'" in description
+        assert "dataset 'window'" not in description
+        await client.send_change(api.DeleteModel("model"))
+        snapshot = await client.network.call("coordinator-0", TakeSnapshot("lease"), 30.0)
+        assert digest not in snapshot.blobs
+
+    run_steps(simulation, describe_loss)
 
 
 def test_weights_on_a_server_that_does_not_answer_are_not_reported_as_lost():

@@ -24,6 +24,7 @@ from dualgap.errors import (
 from dualgap.protocol.records import Root
 from dualgap.protocol.snapshots import (
     CheckRestore,
+    DescribeLostBlob,
     RestoreRoot,
     RestoreSource,
     Snapshot,
@@ -57,10 +58,9 @@ async def create_backup(connection: Connection, store: BackupStore, is_full: boo
                 if isinstance(error, UnavailableError):
                     raise
                 if (await connection.get_status()).missing_blob_count:
-                    raise LostRecordError(
-                        f"{error}, so the backup would be incomplete; `dualgap status` shows "
-                        "missing_blobs: import those rows again, or delete what is lost"
-                    ) from error
+                    description = await connection.send_write(DescribeLostBlob(digest))
+                    message = f"{error}, so the backup would be incomplete. {description}"
+                    raise LostRecordError(message) from error
             raise ExpiredWriteSequenceError(str(error)) from error
 
     async def begin_backup(lease: RenewedLease) -> tuple[str, Snapshot, Manifest]:

@@ -1,12 +1,19 @@
 """Retains the blobs of running backups. A backup that outlasts this leader may have to restart."""
 
+from msgspec.structs import replace
+
+from dualgap.coordinator.state.reads import describe_version
+from dualgap.coordinator.state.references import RecordKey, list_references
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import UnavailableError
 from dualgap.protocol.api import IMPORT_LEASE_SECONDS
+from dualgap.protocol.records import Root
 from dualgap.protocol.snapshots import Snapshot, remove_cluster_state
 from dualgap.runtime.concurrency import get_loop_time
 from dualgap.storage.digests import Digest
 from dualgap.storage.records import encode_record
+
+MAX_NAMED_OBJECT_COUNT = 20
 
 
 class SnapshotLeases:
@@ -23,7 +30,8 @@ class SnapshotLeases:
         if not is_complete:
             raise UnavailableError(
                 "a record that the root references cannot be read, so the backup would be "
-                "incomplete; check `dualgap status` for stopped servers and missing_blobs"
+                "incomplete; check `dualgap status` for stopped servers and missing_blobs. "
+                + await self.describe_loss(set())
             )
         self._leases.setdefault(lease_id, (set(), 0.0))[0].update(blobs)
         self.renew_lease(lease_id)
@@ -38,6 +46,34 @@ class SnapshotLeases:
             store_id,
             sequence,
             last_restore.backup_id if last_restore else "",
+        )
+
+    async def describe_loss(self, lost: set[Digest]) -> str:
+        """Name the objects that reference a blob in lost, or an unreadable record."""
+        root, graph = self._term.writer.root, self._term.writer.references
+        objects = {
+            f"dataset {name!r}": Root(datasets={name: root.datasets[name]})
+            for name in root.datasets
+        }
+        for name, model in root.models.items():
+            for item in model.versions:
+                objects[describe_version(item)] = Root(
+                    models={name: replace(model, versions=(item,))}
+                )
+        objects |= {f"job {job.options.job_id!r}": Root(jobs=(job,)) for job in root.jobs}
+        objects["the archive of finished jobs"] = Root(job_archive=root.job_archive)
+        results: dict[RecordKey, bool] = {}
+        names = [
+            name
+            for name, part in objects.items()
+            if await graph.has_lost_reference(list_references(part), lost, results)
+        ]
+        if (omitted_count := len(names) - MAX_NAMED_OBJECT_COUNT) > 0:
+            names[MAX_NAMED_OBJECT_COUNT:] = [f"and {omitted_count} more"]
+        return (
+            f"It belongs to {', '.join(names) or 'a deleted object'}. If it is lost, import a "
+            "dataset's files again, or delete the dataset or model. To keep a version's weights, "
+            "run `dualgap export` before the deletion and `dualgap model load` after it"
         )
 
     def renew_lease(self, lease_id: str) -> None:

@@ -76,6 +76,10 @@ def find_pending_weights(root: Root, model: str) -> Digest | None:
     return None
 
 
+def describe_version(version: Version) -> str:
+    return f"version {version.version} of model {version.model!r}"
+
+
 class StateReader:
     def __init__(self, register: RootRegister, blobs: BlobClient, metadata: MetadataStore) -> None:
         self._metadata = metadata
@@ -144,8 +148,11 @@ class StateReader:
             return
         root = await self.read_root()
         if digest in list_references(root) and await self._has_all_servers(server_set, root):
+            # The version that a promotion would publish is not in the root.
+            retained = (item for model in root.models.values() for item in model.versions)
+            holders = [item for item in retained if item.weights == digest] or [version]
             raise LostRecordError(
-                f"the weights of version {version.version} of model {version.model!r} are lost: "
+                f"the weights of {' and '.join(map(describe_version, holders))} are lost: "
                 "restore the servers' disks, or load or train the model again"
             )
 

@@ -1,7 +1,7 @@
 """Finds the blobs that a root references, directly or through other records."""
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 
 import msgspec
 
@@ -213,6 +213,23 @@ class ReferenceGraph:
         indexes = {digest: known[digest] for digest in weights if digest in known}
         parts = await self._read_next_level([indexes])
         return [digest for references in (indexes, *parts) for digest in references]
+
+    async def has_lost_reference(
+        self, references: References, lost: Set[Digest], results: dict[RecordKey, bool]
+    ) -> bool:
+        """Return whether references lead to a blob in lost, or to an unreadable record.
+
+        results caches that for each visited record.
+        """
+        if not lost.isdisjoint(references):
+            return True
+        keys = await run_in_slices(_list_record_keys([references]))
+        # Each record whose last read failed could cost another timeout.
+        results.update((key, True) for key in keys if self._cache.get(key, {}) is None)
+        children = await self.read_references(keys, is_needed=lambda key: key not in results)
+        for key, child in children.items():
+            results[key] = child is None or await self.has_lost_reference(child, lost, results)
+        return any(results[key] for key in keys)
 
     async def _read_next_level(self, level: Sequence[References]) -> list[References]:
         """A record whose last read failed is skipped, or it would delay every commit."""
