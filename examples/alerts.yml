@@ -1,16 +1,19 @@
 # Prometheus alert rules for dualgap. Scrape all coordinators of a cluster in one scrape job whose
 # name starts with "dualgap". Each reports the whole cluster, so most rules drop `instance` and `pod`.
+# Scrape `dualgap serve` and ModelReaders in jobs named "dualgap-serve" or "dualgap-serve-...".
 groups:
   - name: dualgap-availability
     rules:
       - alert: DualgapCoordinatorDown
-        expr: up{job=~"dualgap.*"} == 0
+        expr: up{job=~"dualgap.*", job!~"dualgap-serve(-.*)?"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "Coordinator {{ $labels.instance }} does not answer."
       - alert: DualgapAllCoordinatorsDown
-        expr: max without (instance, pod) (up{job=~"dualgap.*"}) == 0 or absent(up{job=~"dualgap.*"})
+        expr: |
+          max without (instance, pod) (up{job=~"dualgap.*", job!~"dualgap-serve(-.*)?"}) == 0
+            or absent(up{job=~"dualgap.*", job!~"dualgap-serve(-.*)?"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -115,9 +118,39 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certified version of {{ $labels.model }} is {{ $value | humanizeDuration }} old."
+      # For hourly retraining: a model with 12 new certified versions in two days gets no more.
+      - alert: DualgapHourlyModelStale
+        expr: |
+          min without (instance, pod) (dualgap_model_certified_age_seconds) > 3 * 3600
+            and max without (instance, pod) (changes(dualgap_model_certified_version[2d])) >= 12
+        labels: {severity: warning}
+        annotations:
+          summary: "The refreshes of {{ $labels.model }} stopped {{ $value | humanizeDuration }} ago."
       - alert: DualgapModelsOmitted
         expr: max without (instance, pod) (dualgap_omitted_models) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} models have no metrics. Delete unused models."
+
+  - name: dualgap-serving
+    rules:
+      - alert: DualgapServingDown
+        expr: up{job=~"dualgap-serve(-.*)?"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The serving process {{ $labels.instance }} does not answer."
+      # The coordinators' metrics cannot show this, and the process stays ready.
+      - alert: DualgapServedModelStale
+        expr: dualgap_serve_refresh_failed == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot refresh its model. Check its log, and restart it after a restore."
+      - alert: DualgapPredictionsFailing
+        expr: rate(dualgap_serve_failed_requests_total[2m]) > rate(dualgap_serve_request_seconds_count[2m])
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses most requests. Check whether its version fits their rows."

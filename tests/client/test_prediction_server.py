@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import socket
 import ssl
@@ -23,7 +24,7 @@ from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.transport import listener
 from dualgap.transport.http import MAX_REQUEST_BODY_SIZE
 from tests.client.serving import create_rows, import_rows, train_version
-from tests.helpers import DUALGAP_COMMAND, wait_until
+from tests.helpers import DUALGAP_COMMAND, EXAMPLES, wait_until
 
 ROWS = create_rows(30, seed=1)
 FREE_ADDRESS = "127.0.0.1:0"
@@ -225,6 +226,8 @@ def test_command_follows_versions_through_an_outage(tmp_path):
                 node_ids = [node.node_id for node in cluster.nodes]
                 cluster.kill_nodes(node_ids)
                 wait_until(lambda: get_metric(url, "refresh_failed"))
+                names = re.findall(r"dualgap_serve_(\w+)", (EXAMPLES / "alerts.yml").read_text())
+                assert names and all(get_metric(url, name) >= 0 for name in names)
                 assert send_request(f"{url}/v1/ready") == (200, {"ready": True})
                 cluster.restart_nodes(node_ids)
                 second = train_version(client, "clicks", ROWS, l2=1.0)

@@ -54,3 +54,46 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No coordinator answers, so no model can be read or trained."}
+  - name: serving processes, which are no coordinators
+    interval: 1m
+    input_series:
+      - {series: 'up{job="dualgap",instance="a"}', values: 1x20}
+      - {series: 'up{job="dualgap-serve",instance="down"}', values: 0x20}
+      - {series: 'dualgap_serve_refresh_failed{instance="stale"}', values: 0x4 1x15}
+      - {series: 'dualgap_serve_refresh_failed{instance="failover"}', values: 0x13 1 1 0x4}
+      - {series: 'dualgap_serve_failed_requests_total{instance="failing"}', values: 0+60x20}
+      - {series: 'dualgap_serve_request_seconds_count{instance="failing"}', values: 0x20}
+      - {series: 'dualgap_serve_failed_requests_total{instance="healthy"}', values: 0+1x20}
+      - {series: 'dualgap_serve_request_seconds_count{instance="healthy"}', values: 0+60x20}
+    alert_rule_test:
+      - {alertname: DualgapCoordinatorDown, eval_time: 15m, exp_alerts: []}
+      - {alertname: DualgapAllCoordinatorsDown, eval_time: 15m, exp_alerts: []}
+      - alertname: DualgapServingDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: dualgap-serve, instance: down}
+            exp_annotations: {summary: "The serving process down does not answer."}
+      - alertname: DualgapServedModelStale
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: stale}
+            exp_annotations: {summary: "stale cannot refresh its model. Check its log, and restart it after a restore."}
+      - alertname: DualgapPredictionsFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: failing}
+            exp_annotations: {summary: "failing refuses most requests. Check whether its version fits their rows."}
+  - name: an hourly model stops after 12 hours, and a daily one has the same age
+    interval: 1h
+    input_series:
+      - {series: 'dualgap_model_certified_version{instance="a",model="hourly"}', values: 1+1x12 13x4}
+      - {series: 'dualgap_model_certified_age_seconds{instance="a",model="hourly"}', values: 0x11 0+3600x4}
+      - {series: 'dualgap_model_certified_version{instance="a",model="daily"}', values: 1x11 2x5}
+      - {series: 'dualgap_model_certified_age_seconds{instance="a",model="daily"}', values: 0x11 0+3600x4}
+    alert_rule_test:
+      - {alertname: DualgapHourlyModelStale, eval_time: 15h, exp_alerts: []}
+      - alertname: DualgapHourlyModelStale
+        eval_time: 16h
+        exp_alerts:
+          - exp_labels: {severity: warning, model: hourly}
+            exp_annotations: {summary: "The refreshes of hourly stopped 4h 0m 0s ago."}

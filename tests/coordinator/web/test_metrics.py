@@ -33,7 +33,7 @@ ALERT_RULES = REPOSITORY / "examples/alerts.yml"
 
 
 def find_metric_names(path):
-    return set(re.findall(r"\bdualgap_\w+", path.read_text()))
+    return set(re.findall(r"\bdualgap_(?!serve_)\w+", path.read_text()))
 
 
 def compute_gauges(worker_count, model_count):
