@@ -28,6 +28,8 @@ def write_cgroup_files(root_directory, membership, limits):
     [
         ("0::/", {"memory.max": "4096"}, 4096),
         ("0::/pod/node", {"pod/memory.max": "4096", "pod/node/memory.max": "max"}, 4096),
+        ("0::/node", {"node/memory.max": "8192", "node/memory.high": "4096"}, 4096),
+        ("0::/node", {"node/memory.max": "4096", "node/memory.high": "max"}, 4096),
         ("4:memory:/docker/id\n0::/", {"memory/memory.limit_in_bytes": "4096"}, 4096),
         ("0::/node", {"node/memory.max": "max", "other/memory.max": "4096"}, None),
     ],

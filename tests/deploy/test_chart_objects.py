@@ -41,11 +41,44 @@ def test_chart_has_the_version_of_the_package():
         ({"server": {"storage": None}}, "storage"),
         ({"worker": {"replica": 2}}, "replica"),
         ({"workers": {"replicas": 2}}, "workers"),
+        ({"worker": {"cacheVolume": {"emptyDir": {"sizeLimit": "50Gi"}}}}, "sizeLimit"),
     ],
 )
 def test_invalid_value_is_refused_by_name(values, message):
     result = run_helm(["template", "ads"], values)
     assert result.returncode and message in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("resources", "expected_limit"),
+    [
+        ({}, "8Gi"),
+        ({"requests": {"memory": "16Gi"}}, "16Gi"),
+        ({"limits": {"memory": "9Gi"}}, "9Gi"),
+    ],
+)
+def test_memory_limit_of_a_server_defaults_to_its_request(resources, expected_limit):
+    (container,) = get_pod(render_chart({"server": {"resources": resources}}), "server")[
+        "containers"
+    ]
+    assert container["resources"]["limits"] == {"memory": expected_limit}
+
+
+@pytest.mark.parametrize(
+    ("resources", "has_thread_count"),
+    [
+        ({}, True),
+        ({"requests": {"cpu": None}, "limits": {"cpu": 4}}, True),
+        ({"requests": {"cpu": None}}, False),
+        ({"requests": None}, False),
+        (None, False),
+    ],
+)
+def test_worker_without_requested_cores_uses_its_default_threads(resources, has_thread_count):
+    (container,) = get_pod(render_chart({"worker": {"resources": resources}}), "worker")[
+        "containers"
+    ]
+    assert ("--threads=$(REQUESTED_CORES)" in container["args"]) == has_thread_count
 
 
 def test_budgets_and_services_select_their_pods():

@@ -33,9 +33,10 @@ coordinator:
     requests: {cpu: 2, memory: 4Gi}
 
 server:
-  replicas: 5  # One per 8 workers, and at least 3. Drain a server before you remove it.
+  replicas: 5  # At least 3; docs/performance.md has the sizing. Drain a server before you remove it.
   maxUnavailable: 1
   storage: {size: 100Gi, className: ""}
+  # Admission counts the memory limit of a server or worker, which defaults to its request.
   resources:
     requests: {cpu: 2, memory: 8Gi}
 
@@ -46,7 +47,8 @@ worker:
   resources:
     requests: {cpu: 8, memory: 28Gi}
     limits: {memory: 28Gi}
-  # The source of the volume that caches rows. The default is an emptyDir.
+  # The source of the volume that caches rows. The default is an emptyDir. To limit its size,
+  # use an ephemeral volume: a worker cannot see the sizeLimit of an emptyDir on a disk.
   cacheVolume: {}
   # The URI or mounted directory that `dualgap import --on-workers` may read.
   importDirectory: ""

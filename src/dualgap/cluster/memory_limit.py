@@ -19,5 +19,9 @@ def get_memory_limit(settings: NodeSettings) -> int:
 
 def read_memory_limit(root_directory: Path = ROOT_DIRECTORY) -> int:
     """Return the minimum of the machine's memory and the limits of the process's cgroups."""
-    limits = read_cgroup_limits(root_directory, "memory", ["memory.limit_in_bytes"], ["memory.max"])
+    limits = [
+        *read_cgroup_limits(root_directory, "memory", ["memory.limit_in_bytes"], ["memory.max"]),
+        # Above this, the kernel throttles the process until it has freed memory.
+        *read_cgroup_limits(root_directory, "memory", [], ["memory.high"]),
+    ]
     return min([int(psutil.virtual_memory().total), *(limit for (limit,) in limits)])

@@ -7,6 +7,18 @@
 {{- $selector := include "dualgap.selector" $context }}
 {{- $port := include "dualgap.port" $context }}
 {{- $isWorker := eq $role "worker" }}
+{{- $resources := deepCopy ($values.resources | default dict) }}
+{{- $requestedMemory := dig "requests" "memory" "" $resources }}
+{{- /* Without a limit, admission would count the memory of the whole machine. */}}
+{{- if and $requestedMemory (has $role (list "server" "worker")) }}
+{{- $resources = merge $resources (dict "limits" (dict "memory" $requestedMemory)) }}
+{{- end }}
+{{- /* Kubernetes takes a limit as the default of its request. */}}
+{{- $hasCores := or (dig "requests" "cpu" "" $resources) (dig "limits" "cpu" "" $resources) }}
+{{- $emptyDir := get ($values.cacheVolume | default dict) "emptyDir" | default dict }}
+{{- if and $emptyDir.sizeLimit (not $emptyDir.medium) }}
+{{- fail "worker.cacheVolume.emptyDir.sizeLimit would evict workers, because their cache sees the whole disk; omit it, or use an ephemeral volume of that size" }}
+{{- end }}
 ---
 # Workers are also a StatefulSet, so that a replacement has the node id of the pod that it replaces.
 apiVersion: apps/v1
@@ -79,7 +91,9 @@ spec:
             {{- if $isWorker }}
             # A cached DNS record would delay the replacement of a preempted worker.
             - --advertise=$(POD_IP):{{ $port }}
+            {{- if $hasCores }}
             - --threads=$(REQUESTED_CORES)
+            {{- end }}
             {{- with $values.importDirectory }}
             - {{ printf "--import-directory=%s" . | quote }}
             {{- end }}
@@ -103,9 +117,10 @@ spec:
             {{- with $values.env }}
             {{- toYaml . | nindent 12 }}
             {{- end }}
-          {{- with pick $values "envFrom" "resources" }}
+          {{- with pick $values "envFrom" }}
           {{- toYaml . | nindent 10 }}
           {{- end }}
+          resources: {{- toYaml $resources | nindent 12 }}
           ports:
             - {name: dualgap, containerPort: {{ $port }}}
           # The first two probes accept the status 503, because a restart does not end an outage.
