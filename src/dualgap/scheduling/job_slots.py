@@ -74,7 +74,9 @@ class JobSlots:
         """Jobs on different workers still share the servers and the leader."""
         active = (item for item in self.slots.values() if not item.is_stalled)
         others = (item for item in active if item.priority > priority)
-        return next((item for item in others if item.is_starting or item.reservation), None)
+        admitted = (item for item in others if item.is_starting or item.reservation)
+        # Any but the highest priority is suspended itself.
+        return max(admitted, key=lambda item: item.priority, default=None)
 
     def find_neighbors(self, slot: JobSlot) -> dict[str, set[str]]:
         """Return, by job id or OPERATION, those of the job's workers that have other work."""

@@ -83,6 +83,38 @@ def test_small_jobs_run_on_few_workers(monkeypatch):
     cluster.run_steps(run_jobs)
 
 
+def test_wait_reason_names_no_suspended_job(monkeypatch):
+    cluster = SharedCluster(monkeypatch)
+
+    async def run_jobs():
+        for priority, name in enumerate(["low", "middle", "high"]):
+            await cluster.start_job(name, "small", priority=priority, **ENDLESS)
+            await cluster.wait_for_progress(name)
+        for name in "low", "middle":
+            assert cluster.find_job(name).wait_reason == "higher priority: job high is running"
+
+    cluster.run_steps(run_jobs)
+
+
+def test_job_waits_for_workers_that_were_scaled_to_zero(monkeypatch):
+    cluster = SharedCluster(monkeypatch, worker_count=2)
+    workers = cluster.simulation.cluster.list_machines("worker")
+    monkeypatch.setattr("tests.simulation.runner.RECOVERY_TIMEOUT", 800.0)
+
+    async def run_jobs():
+        for worker in workers:
+            worker.begin_outage(loses_power=False)
+        await asyncio.sleep(10)
+        await cluster.start_job("job", "small", gap=0.01)
+        await asyncio.sleep(700)
+        assert cluster.find_job("job").is_active, cluster.find_job("job").reason
+        workers[0].end_outage()
+        await wait_until(lambda: not cluster.find_job("job").is_active)
+        assert cluster.find_job("job").state == "certified"
+
+    cluster.run_steps(run_jobs)
+
+
 def test_admitted_job_is_running_before_its_first_round(monkeypatch):
     cluster = SharedCluster(monkeypatch)
 
