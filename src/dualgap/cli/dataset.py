@@ -40,7 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--keep-last",
         type=int,
         metavar="N",
-        help="delete all but the N most recently imported partitions",
+        help="delete all but the last N partitions, in the order of `dataset show`",
     )
     actions["delete"].add_argument(
         "--dry-run", action="store_true", help="print what would be deleted, and change nothing"

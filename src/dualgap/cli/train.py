@@ -1,6 +1,7 @@
 """Train a model until its duality gap is certified.
 
-Exit status: 0 certified, 2 invalid input, 3 not certified, 4 cluster unavailable (safe to retry).
+Exit status: 0 certified, 1 internal error or unwritten --output, 2 invalid input, 3 not certified,
+4 cluster unavailable (a retry with the same --job-id attaches to the job).
 """
 
 import argparse
@@ -61,7 +62,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--output",
         type=Path,
         metavar="FILE",
-        help="write the certified model as .npz or .parquet (default without --cluster: model.npz)",
+        help="write the certified model as .npz, .sparse, .parquet or .onnx "
+        "(default without --cluster: model.npz)",
     )
 
     add = parser.add_argument_group(

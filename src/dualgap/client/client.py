@@ -79,8 +79,9 @@ class Client:
     """A thread-safe connection to the coordinators at cluster, one URL or several.
 
     A call fails over between the URLs, and raises UnavailableError if none has answered within
-    retry_timeout seconds: by default 15, or 300 while waiting for a job. Every method can then be
-    repeated without repeating its effect. A version is a number, "latest" or "certified".
+    retry_timeout seconds: by default 15, or 300 while waiting for a job. The call may have taken
+    effect, but at most once. A repetition is a new call on the current state: train_model needs a
+    job_id to attach to a finished job. A version is a number, "latest" or "certified".
     """
 
     def __init__(
