@@ -101,7 +101,9 @@ def test_pipeline_continues_when_the_holdout_is_the_first_to_have_a_column(
     run_program, shared_client, tmp_path, unique_name
 ):
     script = shutil.copytree(EXAMPLES, tmp_path / "examples") / "pipeline.sh"
-    script.write_text(script.read_text().replace("bids", unique_name))
+    # On a holdout without the column, 3/n ties with 10/n within their gaps, and fails the gate.
+    text = script.read_text().replace("3/n,10/n,30/n", "30/n,60/n,100/n")
+    script.write_text(text.replace("bids", unique_name))
     run_program(sys.executable, EXAMPLES / "write_logs.py", tmp_path, "5")
     paths, backup = sorted(tmp_path.glob("hour-*.tsv")), tmp_path / "model.npz"
     tables = [pandas.read_csv(path, sep="\t") for path in paths]
