@@ -76,3 +76,24 @@ With 400,000 rows on 80 workers, the warm starts took 115 instead of 118.
 | Twice the `rho` with twice the gain, which halves the step of `z` | Frequent columns: the second gap falls from 31 to 9. It also doubles the gain of rare columns, and many workers gained nothing |
 
 **Not built:** moving `w2` itself only part of the way to `z`. That would gain about 1 in an evaluation, and improve the next hour's start, but audits would need a new field in the manifest.
+
+## Why one pass still misses on 400 workers
+
+At full size, two of three refreshes still missed. The miniature (400 workers, 2^15 features, 80 rows per feature) was run again for three consecutive peak hours.
+Each refresh was stopped after a fixed number of passes. A cell has the first gaps, times 1e5, of single runs.
+
+| Variant | Hours 1, 2, 3 |
+|---|---|
+| Each refresh has one pass | 9.1, 17.8, 16.9 |
+| Each has four, so that the next one inherits hardly any error | 9.1, 17.6, 12.3 |
+| No starting Newton step | 22.9, 44.4, 38.0 |
+| That step with `f` = 4; with 1.1 | 14.6, 27.4, 24.7; 8.3, 16.8, 15.5 |
+| `f` rises with a column's frequency (the best of four rules) | 10.1, 19.8, 17.7 |
+| The anchor starts beyond that step, by its length | 8.1, 19.0, 20.5 |
+| Twice the `rho`, before calibration; the product before calibration | 11.0, 23.9, 12.6; 10.5, 24.1, 17.1 |
+| `w2` moves only as far as its anchor, before calibration | 10.5, 20.9, 16.6 |
+| The dense block's `rho` times 4 or a third; a gain of 0.5 | Within 8% |
+
+**Most of the gap comes from the new hour itself.** Hours of equal size had 9 to 18 after converged predecessors, and a predecessor of one pass added at most 4.6. The starting error that the statistics measure
+was 11, 20 and 15, so the pass leaves about as much as the hour brings. `R` is 30% to 45% of it, from the overshoot at `q` = 2.4. At the target's ratio of rows to features, 16 workers leave 4 to 6 of an error of 9 to 18.
+No variant gained over 10% in all three hours, so none was adopted. **The miss is open.**

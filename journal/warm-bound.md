@@ -21,8 +21,11 @@ Rounds are geometric means over seeds 0 to 119 of a milder first version of the 
 | The cold value, lowered after the first pass | 10.7 (0) | 7.9 (0) | 7, 6; 4, 4; 9, 6 | Four of five ordinary refreshes of an elastic net took two passes instead of one |
 
 The first pass thus decides both cases, so the error must be known before it. **Each shard now measures it with the statistics**, as `sum_j H_j * d_j^2` for the diagonal
-Newton step `d`. Up to ten times the target gap nothing changes. Above it, `rho_scale` rises in proportion, up to the cold value. That rule is the same for every loss; hinge loss
+Newton step `d`. Up to five times the target gap nothing changes. Above it, `rho_scale` rises in proportion, up to the cold value. That rule is the same for every loss; hinge loss
 already starts above its cold value. The estimate omits the dense block.
+Ordinary refreshes of the main job measured 0.9 to 2 times the target, and the ratios 4 and 10 gave the same means.
+
+**Cost.** One more solution of each column in a warm start's statistics: 11 to 13 ns per column in a microbenchmark, which is 0.1 core-seconds for a server with 2^23 columns.
 
 ## Logistic loss with L2
 
@@ -36,3 +39,16 @@ Three of 80 seeds missed the bound, all after bots.
 | No starting step | Ordinary hours took 3.8 rounds instead of 3.1 |
 | Never discard the weights | No gain |
 | Up to twice the cold `rho_scale` | One miss fewer, and another one more |
+
+## Result
+
+| Seeds | Above the bound with a constant first `rho_scale` | Now |
+|---|---|---|
+| 150 of 0 to 179, without hinge loss, used for tuning | 12 | 2, with a ratio of ten. One of them meets it with five |
+| 24 ridge jobs after bots, with lists and weights of a wide range | 8 | 0 |
+| 1000 to 1299, run once after the last change | Not run | 0 |
+
+The documented refreshes kept their rounds. A model tester's ridge job, with 237 rounds warm and 36 cold, left no script; the second row imitates it, but its worst case was 58 against 32.
+
+**Open.** With only L1, 0.1% clicks and widely varying weights, the first pass can raise the objective tenfold, cold or warm, and `F` can then stay just above the target. Seed 1 is such a job.
+A warm start [with sentinels](bugs/bug-warm-start-fails-with-sentinels.md) is unchanged, because hinge loss never had the small `rho`.

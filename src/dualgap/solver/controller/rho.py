@@ -21,7 +21,7 @@ _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
 # With more threads, the first rho_scale of a cold start grows more slowly.
 _MAX_COLD_THREAD_COUNT = 20
 # Tuning.warm_rho applies up to this ratio of the starting weights' error to the target gap.
-_NEAR_GAP_RATIO = 10.0
+_NEAR_GAP_RATIO = 5.0
 # The cycle of hessian_fraction, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
 _MAX_PEAK = 2.5
