@@ -41,3 +41,34 @@ Stalls then shrank `hessian_fraction`, which is what damps it. The main job dive
 
 On 400 workers that gives 27 rounds. Jobs by advertiser with `l2*n` = 1 on 400 workers fell from 35 to 29, and criteo, frappe and book_crossing with L2 did not change.
 The rule ignores passes after an omission, because a large job that left the cycle would have the phase above.
+
+## The end of a job with only L1
+
+"Revenue" is a lasso with `l1*n` = 3 on 100,000 one-hot rows with lognormal purchases, at a relative gap of 1e-4, and in parentheses at the default gap. Each row adds to the one above.
+
+| Change | Revenue | book_crossing, lasso | goodbooks, lasso | 50,000 weighted rows with 0.1% clicks |
+|---|---|---|---|---|
+| Before | 79 (over 400) | 30 | 53 | Over 150 |
+| The over-relaxation is halved at a row curvature of 20 | 36 (over 150) | 22 | | Over 150 |
+| `rho_scale` does not fall while slack is held and `F` exceeds the rest of the target | 94 (over 150) | 22 | | 26 |
+| A fourfold `F` with a worse objective is a stall | 51 (148) | 22 | 14 | |
+| Stalls move the anchor toward the average | 45 (100) | | | |
+| The rule for a large imbalance also applies with such an `F` | 45 | | | 29 |
+
+The last change took four datasets of 20,000 rare clicks from 85 to over 120 rounds to between 62 and 82. The revenue's counts vary much with any change.
+
+| Failed attempt | Result |
+|---|---|
+| Raising `rho_scale` by a tenth of the imbalance with such an `F` | Those four took about 67, but ag_news with logistic loss 45 instead of 41, and the lasso by hour on 400 workers 43 instead of 39 |
+| Less over-relaxation also with 2^27 nonzeros | The lasso on 1.6e7 clicks with `l1*n` = 2.5 stayed at a gap of 1.1e-4 from round 14 to 22, instead of certifying in round 14 |
+| All changes but that of the over-relaxation | book_crossing 28, goodbooks 27 |
+| A tenth of the imbalance without held slack too | criteo with logistic loss 48 to 53 |
+| A later hold; no hold; a smaller ridge of the Newton step | The rare clicks did not improve |
+| A curvature that includes the features within their threshold | Revenue 79 to 142 |
+| A slower fall of `rho_scale` at a high curvature | book_crossing 30 to 42 |
+| No fall of `rho_scale` while the objective is above its minimum | Nothing beyond the earlier stall |
+
+With 30% absent in every round, the lasso by region on 50 workers certified on four seeds, in 36 to 39 rounds. Logistic L1 by advertiser took 27 and 28, where release 0.3.0 had 54.
+
+**Open.** A lasso on 1.6e7 clicks with `l1*n` = 1 and a replaced worker in each pass had a gap of 2.8e-3 in round 42, with less over-relaxation. Its objective is final in round 6, but one constraint is violated
+by 80% and falls by 3% per round. Logistic loss with `l1*n` = 1 on another seed of those rows has the same plateau, with either over-relaxation. Revenue with a lognormal sigma of 2 on 12 fields is uncertified after 150 rounds. Hinge loss on ag_news was not examined.

@@ -5,9 +5,11 @@
 **Symptom.** On 50,000 rows with 0.1% clicks, counters and integer row weights, the gap of `--l1 1/n` is about twice its target from round 50 on. One
 run certified after 1,390 rounds. Without the weights, the job takes 13.
 
-**Cause.** `update_controller` holds all slack once F is below 4.6 times the target gap. The anchors then stop although F is above the target, and no
-stall releases them.
+**Cause.** The held slack and the L1 margin cost 0.76 of the target gap, and `F` stayed above the rest. `rho_scale` kept falling, which froze `F`, and the hold
+disabled the rule that raises it. The first guess, the hold alone, was wrong: without it, four such datasets still took 89 to over 120 rounds.
 
-**Open.** `test_l1_certifies_on_rare_clicks` in `tests/solver/test_rare_labels.py` is expected to fail. Of 16 generated datasets, 6 did not certify in
-150 rounds. It has four of them, and passes without the weights, or with a `slack_fraction` of 1e-6. With that value, another seed still took over 100
-rounds.
+**Fix.** While slack is held and `F` exceeds that rest, `rho_scale` does not fall, and that rule applies. [cold-rounds.md](../cold-rounds.md) has the figures and the failed attempts.
+
+**Test.** `test_l1_certifies_on_rare_clicks`.
+
+**Cost.** Up to three rounds in the jobs of `docs/convergence.md`, together with the changes against an unstable lasso.

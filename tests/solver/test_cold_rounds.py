@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
-from benchmarks.simulation import create_job
+from benchmarks.simulation import count_rounds, create_job
 from dualgap.model.objective import Objective
 from dualgap.solver.problem import Problem
 from tests.solver.hourly_logs import generate_hour
@@ -46,3 +46,12 @@ def test_unit_of_the_row_weights_does_not_steer_rho(loss):
         scales = [job.head.state.proximal.rho_scale for _ in job.run_rounds(8)]
         changes.append(scales[-1] / scales[0])
     assert changes[0] == pytest.approx(changes[1], rel=0.2)
+
+
+def test_lasso_on_revenue_stays_stable_at_a_small_rho():
+    """A purchase is many times l1, so its row gives weights to features of no other purchase."""
+    rows = generate_hour(0, 50_000)
+    revenues = rows.labels * np.random.default_rng(0).lognormal(3, 1, rows.row_count)
+    rows = dataclasses.replace(rows, labels=revenues)
+    job = create_log_job([rows], 4, "squared", l1=20, target_gap=1e-3)
+    assert count_rounds(job, 130) <= 130

@@ -13,7 +13,6 @@ from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
 from dualgap.rows.matrices import create_rows
 from dualgap.rows.summary import summarize_rows
 from dualgap.solver.certificate.bounds import estimate_rounding_error
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 pytestmark = pytest.mark.slow
 
@@ -57,15 +56,12 @@ def create_default_job(partitions, worker_count, loss, l1=None, l2=None, previou
     return create_job(partitions, objective, worker_count, target_gap=gap, previous=previous)
 
 
-@pytest.mark.parametrize(
-    "is_weighted", [False, pytest.param(True, marks=mark_known_issue("l1-stalls-on-rare-clicks"))]
-)
+@pytest.mark.parametrize("is_weighted", [False, True])
 def test_l1_certifies_on_rare_clicks(is_weighted):
     """Rounding decides which seeds stall, so there are several."""
     for seed in (7, 6, 5, 3):
         rows = generate_clicks(seed, 20_000, 8, is_weighted)
-        if count_rounds(create_default_job({0: rows}, 2, "logistic", "1/n"), 100) > 100:
-            raise KnownIssueError(f"the job with {seed=} did not certify within 100 rounds")
+        assert count_rounds(create_default_job({0: rows}, 2, "logistic", "1/n"), 100) <= 100
 
 
 @pytest.mark.parametrize("penalty", ["l2", "l1"])

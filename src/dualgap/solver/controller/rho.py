@@ -198,6 +198,9 @@ def compute_scale_change(
     change = tuning.bias + tuning.movement_weight * bounded
     change += tuning.curvature_weight * math.log(signals.row_curvature)
     row, feature, _ = signals.residuals
+    # With held slack, F must fit into the rest of the target gap. A smaller rho would freeze it.
+    if row > (1 - tuning.margin_fraction - tuning.slack_fraction) * problem.target_gap:
+        change, hold_fraction = max(change, change * (1 - hold_fraction)), 0.0
     # With large values, a few misclassified rows dominate F. A larger rho delays their correction.
     # Repeated passes leave no noise, so the term would only raise rho until the weights freeze.
     if pass_count == 1 and not problem.has_large_values:
@@ -205,7 +208,7 @@ def compute_scale_change(
         change += tuning.noise_weight * math.log(max(1.0, excess_ratio))
     change = min(_MAX_INCREASE, max(-_MAX_DECREASE, change))
     change *= max(_MIN_GAIN, safeguard.acceleration)
-    # Held slack stops the weights, which is no reason for a larger rho.
+    # Held slack stops the weights, which is no reason for a larger rho once F fits.
     excess = min(_MAX_IMBALANCE * (1 - hold_fraction), max(-_MAX_IMBALANCE, imbalance - bounded))
     # R then remains from a drift between collinear features, whose speed is inverse to rho.
     surplus = tuning.residual_fraction * min(problem.target_gap, feature) / row

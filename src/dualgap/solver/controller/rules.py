@@ -32,12 +32,14 @@ _MIDPOINT_THREAD_COUNT = 32
 _START_HESSIAN_FRACTIONS = 2.0, 1.5
 # The local momentum has half of its value after this many steps.
 _MOMENTUM_DELAY = 1.5
+# The over-relaxation of the rows' steps is halved at this Signals.row_curvature.
+_HALVING_ROW_CURVATURE = 20.0
 # Slack is held once it costs about Tuning.slack_fraction, and F is this much larger at most.
 _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 5.0, 10.0
 # The running average of the weights moves by _AVERAGE_SCALE / t.
 _AVERAGE_SCALE, _MAX_AVERAGE_RATE = 7.0, 0.2
-# Stalls raise the anchor's damping toward that average by up to this multiple of its first value.
-_STALL_DAMPING = 2.0
+# Stalls raise the anchor's damping toward that average by up to this much.
+_STALL_DAMPING = 1.3
 
 
 class Controller(msgspec.Struct, frozen=True):
@@ -72,13 +74,14 @@ class _Factors(NamedTuple):
     """hold_fraction is that of AnchorRule. limit multiplies the lower limit of hessian_fraction.
 
     relaxation multiplies the anchor's step. With has_warm_settings, the next pass has
-    Tuning.warm_gain and Tuning.warm_curvature_factor.
+    Tuning.warm_gain and Tuning.warm_curvature_factor. row_curvature is that of Signals.
     """
 
     hold_fraction: float = 0.0
     limit: float = 1.0
     relaxation: float = 1.0
     has_warm_settings: bool = False
+    row_curvature: float = 0.0
 
 
 def plan_statistics(problem: Problem) -> Choice:
@@ -123,6 +126,7 @@ def update_controller(
         min_objective = min(min_objective, signals.objective)
         increase = signals.objective - min_objective
     is_worse = increase > problem.target_gap and row > signals.last_row_residual
+    is_worse &= problem.loss.is_smooth  # With hinge loss, both fluctuate in any job.
     safeguard = observe_progress(
         problem, controller.safeguard, gap, error, row, omits_rows, is_worse
     )
@@ -160,7 +164,9 @@ def update_controller(
     is_first = problem.is_warm and step == 1 and not problem.has_large_values
     overshoot = tuning.warm_overshoot * signals.row_curvature if is_first else 0.0
     limit = rho.compute_limit_factor(problem, safeguard, row)
-    factors = _Factors(hold_fraction, limit, 1 / (1 + overshoot))
+    factors = _Factors(
+        hold_fraction, limit, 1 / (1 + overshoot), row_curvature=signals.row_curvature
+    )
     return _choose_settings(problem, controller, factors, thread_count)
 
 
@@ -248,14 +254,18 @@ def _choose_anchored_settings(
         dense_momentum=momentum_fraction * tuning.dense_momentum,
         hold_fraction=enabled * factors.hold_fraction,
         average_rate=min(_MAX_AVERAGE_RATE, _AVERAGE_SCALE / (step + 1)),
-        damping=enabled * tuning.anchor_damping * (1 + _STALL_DAMPING * (1 - acceleration)),
+        damping=enabled * (tuning.anchor_damping + _STALL_DAMPING * (1 - acceleration)),
         relaxation=step_fraction * factors.relaxation,
     )
     pass_count = count_passes(problem)
     min_factor = (
         tuning.warm_curvature_factor if factors.has_warm_settings else tuning.curvature_factor
     )
-    curvature_factor = 1 + acceleration * (min_factor - 1) / pass_count
+    # Where rho dominates a step's curvature, the anchor step repeats its overshoot, which grows.
+    # A large job leaves that to the safeguard, because its last violations need the long steps.
+    row_curvature = factors.row_curvature * (tuning.is_smooth and not problem.is_large)
+    divisor = pass_count * (1 + row_curvature / _HALVING_ROW_CURVATURE)
+    curvature_factor = 1 + acceleration * (min_factor - 1) / divisor
     inactive_fraction = acceleration * tuning.inactive_fraction
     # Each revisit decodes whole tiles, which in a large job costs more than the rounds it saves.
     revisit_fraction = 0.0 if problem.is_large else tuning.revisit_fraction

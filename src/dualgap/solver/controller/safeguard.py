@@ -20,7 +20,8 @@ _MIN_PROGRESS, _ACCELERATION_DECAY = 0.9, 0.7
 _RECOVERY_RATIO = 0.25
 # A short stall lasts a constant number of steps plus a fraction of the steps so far.
 _STALL_TIMEOUT, _STALL_TIMEOUT_FRACTION = 8.0, 0.1
-# A job has diverged if F exceeds these multiples of its error and of its gap.
+# A job has diverged if F exceeds these multiples of its error and of its gap. With L1 that gap is
+# long about the objective, so it does not apply to a pass that has made the model worse.
 _DIVERGENCE_RATIO, _DIVERGENCE_GAP_FRACTION = 4.0, 0.1
 # These count the steps without progress of the gap, beyond the steps up to its last progress.
 FALLBACK_TIMEOUT, FAILURE_TIMEOUT = 400, 1000
@@ -81,9 +82,13 @@ def observe_progress(
         # The starting duals match the starting weights, and a step has no length without rho.
         # Both estimates can therefore be about 0, and no later gap would count as progress.
         return replace(state, step_count=step)
+    timeout = _STALL_TIMEOUT + _STALL_TIMEOUT_FRACTION * step
+    # Without a recent omission the cause is in the rows, and the oscillation would return.
+    is_transient = state.omission_step > max(0, step - timeout)
+    is_oscillating = is_worse and step > _STARTING_STEP_COUNT and not is_transient
     max_residual = max(
         min(_DIVERGENCE_RATIO * state.error, max(state.error, problem.constant_loss)),
-        _DIVERGENCE_GAP_FRACTION * min(state.gap, problem.constant_loss),
+        _DIVERGENCE_GAP_FRACTION * min(state.gap, problem.constant_loss) * (not is_oscillating),
         problem.target_gap,
     )
     recovery_error = _RECOVERY_RATIO * min(error, state.error)
@@ -92,10 +97,7 @@ def observe_progress(
         state = replace(state, gap=gap, gap_step=step, progress_step=step)
     if error < _MIN_PROGRESS * state.error:
         state = replace(state, error=error, progress_step=step)
-    timeout = _STALL_TIMEOUT + _STALL_TIMEOUT_FRACTION * step
-    # Without a recent omission the cause is in the rows, and the oscillation would return.
-    is_transient = state.omission_step > max(0, step - timeout)
-    if is_worse and step > _STARTING_STEP_COUNT and not is_transient:
+    if is_oscillating:
         state = replace(state, has_oscillated=True)
     if state.has_diverged or step - state.progress_step > timeout:
         acceleration = _ACCELERATION_DECAY * state.acceleration
