@@ -88,14 +88,14 @@ class Soak:
             fields = {"median_seconds": statistics.median(seconds), "max_seconds": max(seconds)}
             print_result(name, {"count": len(seconds), **fields})
         for node in self._nodes:
-            medians = {}
+            deciles = {}
             for resource in NOISE:
                 values = [sample[node.node_id][resource] for sample in self._samples]
                 levels = compute_levels(resource, values)
-                medians[resource] = ",".join(f"{median:.0f}" for median in levels.medians)
+                deciles[resource] = ",".join(f"{decile:.0f}" for decile in levels.deciles)
                 if levels.is_growing:
-                    self.failures.append(f"{node.node_id} grows: {resource}={medians[resource]}")
-            print_result(node.node_id, medians)
+                    self.failures.append(f"{node.node_id} grows: {resource}={deciles[resource]}")
+            print_result(node.node_id, deciles)
 
 
 def main() -> None:
