@@ -56,7 +56,7 @@ async def call_as_other_user(address):
 
 @requires_root
 @pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
-@pytest.mark.parametrize("is_detached", [False, True], ids=["temporary", "cluster_start"])
+@pytest.mark.parametrize("is_detached", [False, True], ids=["temporary", "detached"])
 def test_every_node_refuses_another_user(tmp_path, metadata, is_detached):
     directory = tmp_path if is_detached else None
     with LocalCluster.start(directory, 1, metadata=metadata, is_detached=is_detached) as cluster:
