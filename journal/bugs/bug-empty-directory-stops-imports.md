@@ -7,9 +7,11 @@ after that hour has left the window. An empty file is accepted.
 
 **Cause.** `list_files` refuses each path without data files, even if the other paths have some.
 
-**Fix.** A listing is refused only if no argument has a file. The refusal also protected rows: a volume that is not mounted leaves an empty directory, and `--replace` would delete its partitions.
-So `--replace` still refuses an empty directory from which the dataset has a partition. `--on-workers` keeps its refusal, because workers do not report whether a path without files exists.
+**Fix.** An import that only adds rows accepts an empty directory if another argument has a file. Everything else still refuses it, and naming the parent directory works there.
 
-**Tests.** `test_directory_without_rows_adds_none` and `test_replacement_keeps_the_rows_of_an_emptied_directory`.
+**Tried and undone.** The first fix accepted it everywhere, except if `--replace` would delete a partition from that very directory. A model tester showed that `import day-2/eu day-2/us --replace` then deleted
+the rows of `day-1/us` while Spark was still writing, and that `train` used half of the rows beside a volume that was not mounted.
 
-**Cost.** `predict` and `evaluate` also accept an empty directory beside files.
+**Tests.** `test_directory_without_rows_adds_none` and `test_empty_directory_is_refused_if_the_files_must_be_complete`.
+
+**Cost.** An import reports no error for a volume that is not mounted. A later one adds its files.

@@ -153,7 +153,8 @@ class Client:
             ImportRules(replace, missing, overwrite, append, _parse_window(window)),
             dry_run,
         )
-        local_files = LocalFiles(read_options, snapshot)
+        # An empty directory may be a volume that is not mounted, whose rows replace would delete.
+        local_files = LocalFiles(read_options, snapshot, allow_empty=not replace)
         worker_files = WorkerFiles(connection, paths, snapshot)
 
         async def list_sources(

@@ -83,13 +83,17 @@ def list_partition_states(
 
 
 def list_files(
-    paths: Sequence[Location], allow_missing: bool = False, check_child: PathCheck = lambda _: None
+    paths: Sequence[Location],
+    allow_missing: bool = False,
+    check_child: PathCheck = lambda _: None,
+    allow_empty: bool = False,
 ) -> list[dict[Location, FileState]]:
     """Return the data files at or under each of paths.
 
     A walk can miss a file that moves meanwhile, so the result must have all files of the previous
     walk. It is the first such walk during which no local directory has changed, or else the last.
-    With allow_missing, a path may be absent, and all may lack data files.
+    With allow_missing, a path that is absent or has no data files is no error.
+    With allow_empty, a directory may lack them if another path has some.
     """
     check_directory = functools.cache(_require_plain_directory)
     change_times: dict[Path, int] = {}
@@ -127,8 +131,9 @@ def list_files(
         previous = states
     if accepted is None:
         raise failure
-    if paths and not (any(accepted) or allow_missing):
-        raise InvalidInputError(f"{paths[0]}: the directory contains no data files")
+    for path, found in zip(paths, accepted, strict=True):
+        if not (found or allow_missing or (allow_empty and any(accepted))):
+            raise InvalidInputError(f"{path}: the directory contains no data files")
     return accepted
 
 

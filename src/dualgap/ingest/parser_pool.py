@@ -36,11 +36,10 @@ PARSER_BYTES, BYTES_PER_THREAD = 300e6, 120e6
 MIN_PARSER_BYTES, MAX_FILE_EXPANSION = 20e6, 100
 
 
-class ListFiles(Request[tuple[dict[bytes, FileState], list[int]]], frozen=True, tag=True):
-    """Return the distinct files, and the indices of the paths that have none."""
-
+class ListFiles(Request[dict[bytes, FileState]], frozen=True, tag=True):
     paths: list[bytes]
     allow_missing: bool = False
+    allow_empty: bool = False
 
 
 class ListTable(Request[TableListing | None], frozen=True, tag=True):

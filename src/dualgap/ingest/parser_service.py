@@ -92,13 +92,12 @@ def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
 def _compute_replies(request: ParserRequest) -> Iterator[object]:
     global _last_dictionary
     match request:
-        case ListFiles(paths, allow_missing):
+        case ListFiles(paths, allow_missing, allow_empty):
             locations = [parse_location(os.fsdecode(name)) for name in paths]
-            listing = list_files(locations, allow_missing)
+            listing = list_files(locations, allow_missing, allow_empty=allow_empty)
             states = {file: state for found in listing for file, state in found.items()}
             files = select_distinct_files(resolve_files(states))
-            empty_indices = [index for index, found in enumerate(listing) if not found]
-            yield {os.fsencode(format_location(x)): states[x] for x in files}, empty_indices
+            yield {os.fsencode(format_location(file)): states[file] for file in files}
         case ListTable(paths, snapshot_id, root):
             directory = parse_location(os.fsdecode(root)) if root else None
             yield list_table(parse_location(os.fsdecode(paths[0])), snapshot_id, directory)

@@ -50,7 +50,7 @@ from dualgap.ingest.import_planning import (
 from dualgap.migrations.unrecorded_columns import confirm_columns
 from dualgap.protocol.api import AddPartitions, CountResponses
 from dualgap.protocol.duplicates import get_rows_key, require_same_sampling_rate
-from dualgap.protocol.file_paths import find_relative_name, is_inside, list_names, list_owned_names
+from dualgap.protocol.file_paths import is_inside, list_names, list_owned_names
 from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import
 from dualgap.protocol.records import ColumnHistory, Dataset, Partition
 from dualgap.protocol.validation import validate_count, validate_name
@@ -569,21 +569,8 @@ def _require_files(listing: Listing, replaced: Sequence[Partition]) -> None:
     for path in listing.empty_paths:
         if not any(is_inside(part, listing.named_paths[path]) for part in replaced):
             raise InvalidInputError(f"no worker has files at {path!r} in its --import-directory")
-    _protect_empty_directories(listing, replaced)
     if not (listing.sources or listing.empty_paths or listing.expired_keys):
         raise InvalidInputError("there are no files to import")
-
-
-def _protect_empty_directories(listing: Listing, replaced: Sequence[Partition]) -> None:
-    """A volume that is not mounted leaves an empty directory, which must not delete its rows."""
-    if not (names := {x for path in listing.empty_directories for x in listing.named_paths[path]}):
-        return
-    for name in (name for part in replaced for name in list_owned_names(part)):
-        if (suffix := find_relative_name(name, names)) is not None:
-            raise InvalidInputError(
-                f"{name.removesuffix(suffix)}: the directory contains no data files, but the "
-                f"dataset has {name!r}; omit that directory if --replace is to delete its rows"
-            )
 
 
 def _limit_invalid_rows(written: Sequence[Partition], max_invalid_rows: int) -> None:

@@ -62,13 +62,17 @@ class LocalFiles:
     """The files of one import, and the processes that parse them."""
 
     def __init__(
-        self, options: ReadOptions, snapshot_id: int | None = None, allow_missing: bool = False
+        self,
+        options: ReadOptions,
+        snapshot_id: int | None = None,
+        allow_missing: bool = False,
+        allow_empty: bool = False,
     ) -> None:
         self.descriptions: list[SourceDescription] = []
         self._locations: list[Location] = []
-        self._empty_indices: list[int] = []
         self._expired: dict[bytes, int] = {}
         self._snapshot_id, self._allow_missing = snapshot_id, allow_missing
+        self._allow_empty = allow_empty
         self._snapshot: Snapshot | None = None
         self._stated_options = self._options = options
         self._described: dict[bytes, tuple[SourceFile, SourceDescription]] = {}
@@ -144,8 +148,8 @@ class LocalFiles:
         self._snapshot = get_snapshot(table, self._snapshot_id)
         if table:
             return {}, {os.fsencode(file.name): file for file in identify_data_files(table)}
-        request = ListFiles(locations, self._allow_missing)
-        ((states, self._empty_indices),) = await self._pool.collect_replies(request)
+        request = ListFiles(locations, self._allow_missing, self._allow_empty)
+        (states,) = await self._pool.collect_replies(request)
         return states, {
             name: identify_object(
                 path, os.fsdecode(name), state.byte_count, state.modification_time
@@ -206,7 +210,6 @@ class LocalFiles:
         return Listing(
             sources,
             {name: frozenset(list_names(_create_path(name))) for name in map(str, self._locations)},
-            empty_directories=[str(self._locations[index]) for index in self._empty_indices],
             expired_keys=list(self._expired.values()),
             snapshot=self._snapshot,
             expired_paths=[

@@ -38,8 +38,7 @@ class Listing:
     """The sources of one command, in order.
 
     named_paths maps each argument to its forms with and without symbolic links, which are absolute
-    or relative to the import directories. empty_paths are those under which no worker has a file,
-    and empty_directories the client's own arguments without one.
+    or relative to the import directories. empty_paths are those under which no worker has a file.
     expired_keys and expired_paths are those of the files that sources omits. With snapshot, the
     sources are the data files of a table. directory_keys has FilePath.directory_key of each worker
     that has answered, with or without files.
@@ -59,7 +58,6 @@ class Listing:
     can_inspect: Callable[[FilePath], bool] = lambda _: False
     inspect_files: FileInspector | None = None
     directory_keys: Mapping[str, int] = field(default_factory=dict)
-    empty_directories: Sequence[str] = ()
     complete_listing: Callable[[], Coroutine[Any, Any, "Listing"]] | None = None
 
     def list_paths(self) -> list[FilePath]:
