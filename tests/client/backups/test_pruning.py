@@ -174,6 +174,9 @@ def test_copy_with_the_same_store_id_retains_backups_of_later_states(store):
     verify_backups(store, originals)
     with pytest.raises(ConflictError, match="2 histories"):
         store.require_single_history()
+    write_backup(store, "ac", sequence=22)
+    assert store.prune_backups(1) == [item.backup_id for item in originals]
+    assert read_stored_text(store) == "acd"
 
 
 @mark_known_issue("copy-with-equal-addresses-prunes-backups")

@@ -50,25 +50,36 @@ def group_histories(
     happens only once that history has a backup that is min_predecessor_age seconds younger.
     """
     histories: list[dict[str, Manifest]] = []
-    for backup_id in sorted(manifests, reverse=True):
-        if not (manifest := manifests[backup_id]):
-            continue
-        if not (history := next((x for x in histories if _is_ancestor(manifest, x)), {})):
-            successors = (
-                history
-                for history in histories
-                if history[max(history)].created_at - manifest.created_at >= min_predecessor_age
-                for later in history.values()
-                if later.restored_backup_id == backup_id
-                or (not manifest.store_id and later.cluster_id == manifest.cluster_id)
-            )
-            if not (history := next(successors, {})):
-                histories.append(history)
-        history[backup_id] = manifest
+    for branch in sorted(_split_branches(manifests), key=max, reverse=True):
+        backup_id = max(branch)
+        manifest = branch[backup_id]
+        successors = (
+            history
+            for history in histories
+            if history[max(history)].created_at - manifest.created_at >= min_predecessor_age
+            for later in history.values()
+            if later.restored_backup_id == backup_id
+            or (not manifest.store_id and later.cluster_id == manifest.cluster_id)
+        )
+        if not (history := next(successors, {})):
+            histories.append(history)
+        history |= reversed(branch.items())
     return histories
 
 
-def _is_ancestor(manifest: Manifest, history: dict[str, Manifest]) -> bool:
-    """A copy can have its original's origin. Their sequences then do not follow the ids."""
-    later = next((x for x in reversed(history.values()) if x.origin == manifest.origin), None)
-    return later is not None and manifest.sequence <= later.sequence
+def _split_branches(manifests: Mapping[str, Manifest | None]) -> list[dict[str, Manifest]]:
+    """A copy can have its original's origin. A backup continues the nearest earlier state."""
+    branches: list[dict[str, Manifest]] = []
+    for backup_id in sorted(manifests):
+        if not (manifest := manifests[backup_id]):
+            continue
+        ancestors = {
+            last.sequence: branch
+            for branch in branches
+            if (last := next(reversed(branch.values()))).origin == manifest.origin
+            if last.sequence <= manifest.sequence
+        }
+        if not (branch := ancestors.get(max(ancestors, default=0), {})):
+            branches.append(branch)
+        branch[backup_id] = manifest
+    return branches
