@@ -6,8 +6,9 @@
 
 **Cause.** A selected partition keeps the digest of its whole file, which the comparison of rows used.
 
-**Fix.** Selected partitions are compared by their intervals, their sums of labels and weights, and their number of nonzeros.
+**Fix.** Selected partitions are compared by their intervals, their sums of labels and weights, their number of nonzeros, their largest value and the sketch of their features.
+Without the last two, a model tester showed that a file with corrected categories was not released.
 
 **Test.** `test_unselected_rows_end_no_rollback`.
 
-**Cost.** A correction of selected rows that changes none of these keeps the rollback until the next new rows.
+**Cost.** A correction of selected rows that changes none of these, such as one of small numbers, keeps the rollback until the next new rows.

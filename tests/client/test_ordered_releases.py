@@ -119,10 +119,10 @@ def test_rollback_by_deletion_and_load_holds(
 
 
 def test_unselected_rows_end_no_rollback(shared_client, unique_name, is_released):
-    def train_market(name, *markets):
+    def train_market(name, *markets, prefix="user"):
         columns = {
             "label": np.arange(len(markets)) % 2,
-            "user": [f"user-{index}" for index in range(len(markets))],
+            "user": [f"{prefix}-{index}" for index in range(len(markets))],
             "market": markets,
         }
         options = ReadOptions(attribute_columns=("market",), feature_count=1024)
@@ -135,4 +135,4 @@ def test_unselected_rows_end_no_rollback(shared_client, unique_name, is_released
     assert is_released(first) and is_released(train_market("bad", *markets))
     shared_client.promote_version(unique_name, first)
     assert not is_released(train_market("other", *markets, "us"))
-    assert is_released(train_market("new", *markets, "pl"))
+    assert is_released(train_market("corrected", *markets, prefix="id"))

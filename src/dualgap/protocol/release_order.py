@@ -7,6 +7,7 @@ from dualgap.protocol.intervals import MAX_ZONE_OFFSET_SECONDS
 from dualgap.protocol.records import Dataset, ModelRecord, Partition, Version
 from dualgap.protocol.transitions import RETAINED_CERTIFIED_VERSIONS
 from dualgap.protocol.windows import get_window
+from dualgap.rows.feature_sketch import merge_feature_sketches
 from dualgap.storage.digests import Digest
 
 
@@ -81,7 +82,7 @@ def _have_equal_totals(*groups: Sequence[Partition]) -> bool:
     """Compare what a plan has that depends on no order. Sums of floats do, in their last bits."""
     first, second = (
         (
-            sum(map(_get_feature_total, group)) % 2**64,
+            _summarize_features(group),
             _collect_intervals(group),
             math.fsum(part.summary.label_sum for part in group),
             math.fsum(part.summary.weight_sum for part in group),
@@ -91,11 +92,17 @@ def _have_equal_totals(*groups: Sequence[Partition]) -> bool:
     return first[:2] == second[:2] and all(map(math.isclose, first[2:], second[2:]))
 
 
-def _get_feature_total(partition: Partition) -> int:
+def _summarize_features(partitions: Sequence[Partition]) -> Hashable:
     """The digest in a selected partition includes the rows that the selection omits."""
-    if partition.selection_key:
-        return partition.summary.nonzero_count
-    return partition.row_identity.feature_digest if partition.row_identity else 0
+    if not any(part.selection_key for part in partitions):
+        identities = filter(None, (part.row_identity for part in partitions))
+        return sum(identity.feature_digest for identity in identities) % 2**64
+    summaries = [part.summary for part in partitions]
+    return (
+        sum(summary.nonzero_count for summary in summaries),
+        max(summary.max_absolute_value for summary in summaries),
+        merge_feature_sketches([summary.feature_sketch for summary in summaries]),
+    )
 
 
 def _collect_intervals(partitions: Sequence[Partition]) -> set[int]:
