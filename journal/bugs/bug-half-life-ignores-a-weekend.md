@@ -7,11 +7,13 @@ Another tester found the same with two datasets, of which the larger had ended 1
 
 **Cause.** Ages crossed a gap only once the later rows were half as many as those that would decay. A dataset with only that market has it too.
 
-**Fix.** Ages cross a gap of up to 7 days if two intervals within the next day have an eighth of the usual rows. Windows keep the stricter rule, because they delete.
+**Fix.** Ages cross a gap of up to 7 days if several files follow it, and have the rows of two usual hours within a day. Windows keep the stricter rule, because they delete.
+
+**Tried.** Two intervals with an eighth of the usual rows each. A model tester showed that six wrong rows of a small market, or one file of 60 rows in intervals of 10 minutes, then decayed all real rows.
 
 **Rejected.** Taking the origin from the whole dataset fixes only selections, and makes them differ from a job on the same rows in files. The importing machine's clock says nothing in a backtest.
 
-**Test.** Three more cases of `test_ages_count_from_late_rows_only_if_they_carry_the_weight`.
+**Test.** `test_ages_follow_files_with_two_usual_hours_after_a_pause`.
 
-**Cost.** Two such hours with a wrong date, up to 7 days ahead, now decay the real rows unless they are over 14 h ahead of the clock. The first hour after a pause still decays nothing,
+**Cost.** Two full hourly files with a wrong date, up to 7 days ahead, now decay the real rows unless they are over 14 h ahead of the clock. The first hour after a pause still decays nothing,
 because it is the same input as one file with a wrong date.

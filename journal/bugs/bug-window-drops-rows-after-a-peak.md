@@ -6,8 +6,10 @@
 
 **Cause.** Intervals with under 1% of a file's usual rows counted as stray, and retained the file only with an eighth of a usual file's rows. That rule keeps devices' wrong clocks from retaining every file.
 
-**Fix.** Wrong clocks also leave rows in the future, and a campaign's tail does not. A file stays if it has over 8 current rows for each one that is over a day after the newest interval.
+**Fix.** Wrong clocks also leave rows in the future, and a campaign's tail does not. A file stays if its stray rows have several intervals, and more of them are current than over a day after the newest interval.
 An expired file is remembered with its last expired interval, so that a longer window reads it again.
+
+**Tried.** With 8 current rows for each future one, a model tester still lost the tail beside 0.4% of wrong clocks. Without the condition on intervals, one row per file that was 47 h ahead doubled a window of 48 h.
 
 **Rejected.** Requiring a tail without gaps would still lose a campaign that pauses.
 

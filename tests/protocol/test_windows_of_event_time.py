@@ -121,14 +121,15 @@ def test_simulation_continues_once_its_gap_is_closed():
     assert get_first_hour(result) == 96 and result.window.future_interval is None
 
 
-@pytest.mark.parametrize("error_hours", [16, 48, 119])
+@pytest.mark.parametrize("error_hours", [15, 16, 48, 119])
 def test_second_wrong_clock_inside_the_gap_moves_no_window(error_hours):
-    result = import_files(None, create_hours(range(48)), 48, 48)
+    result = import_files(None, create_hours(range(49)), 48, 48)
     result = import_files(result, create_hours(range(168, 216)), 48, 48)
-    result = import_files(result, create_hours([48 + error_hours]), 48, 48)
+    result = import_files(result, create_hours([48 + error_hours], 400), 48, 48)
+    assert result.window.future_interval and not result.deleted
     for hour in range(48, 200):
         result = import_files(result, create_hours([hour]), 48, hour + 1)
-        assert result.added and 0 <= get_first_hour(result) - (hour - 47) <= 1
+        assert result.added and (hour < 64 or 0 <= get_first_hour(result) - (hour - 47) <= 1)
 
 
 @mark_known_issue("current-time-stops-a-simulation")
@@ -174,13 +175,20 @@ def test_minority_of_a_file_stays_while_it_is_inside_the_window():
 
 
 @pytest.mark.parametrize("late_hours", [range(6, 72), range(60, 80), [6, 50]])
-@pytest.mark.parametrize("sentinel", [{}, {10**5: 1}])
+@pytest.mark.parametrize("sentinel", [{}, {10**5: 15}])
 def test_few_current_rows_stay_after_the_expired_peak_of_their_file(late_hours, sentinel):
     counts = dict.fromkeys(range(6), 3000) | dict.fromkeys(late_hours, 20) | sentinel
     result = import_files(None, [create_period(0, 72, 2000), campaign := create_file(counts)])
     assert get_first_hour(result) == 48 and campaign in result.partitions
     result = import_files(result, create_hours(range(72, 104), 2000))
     assert campaign not in result.partitions
+
+
+def test_one_stray_interval_in_every_file_does_not_grow_the_window():
+    result = None
+    for hour in range(120):
+        result = import_files(result, [create_file({hour: 500, hour + 47: 1})], 48)
+    assert len(result.partitions) == 48
 
 
 def test_longer_window_reads_a_file_again_for_its_few_late_rows():
@@ -203,9 +211,6 @@ def test_replacement_ignores_the_stored_window():
         ({40: 20}, 23),
         ({24: 20}, 24),
         ({26: 1000}, 26),
-        ({88: 1000}, 23),
-        ({88: 150, 89: 150}, 89),
-        ({88: 20, 89: 20, 720: 1000, 721: 1000}, 23),
         (dict.fromkeys(range(720, 732), 1000), 731),
     ],
 )
@@ -303,6 +308,21 @@ def find_job_origin(files, window=NO_WINDOW):
 def test_backfill_does_not_change_the_ages(first_hours, first_count, expected):
     files = [create_period(9000, first_hours, first_count), create_period(0, 24)]
     assert find_job_origin(files) == expected
+
+
+@pytest.mark.parametrize(
+    ("late_files", "expected"),
+    [
+        ([{88: 1000}, {89: 1000}], 89),
+        ([{hour: 300} for hour in range(88, 96)], 95),
+        ([{88: 1000}], 23),
+        ([{88: 150}, {89: 150}], 23),
+        ([dict.fromkeys(range(88, 92), 1000)], 23),
+        ([{88: 20}, {89: 20}, {720: 1000}, {721: 1000}], 23),
+    ],
+)
+def test_ages_follow_files_with_two_usual_hours_after_a_pause(late_files, expected):
+    assert find_job_origin([create_period(0, 24), *map(create_file, late_files)]) == expected
 
 
 def test_ages_do_not_count_from_a_wrong_year_that_the_window_ignores():

@@ -61,16 +61,19 @@ def _advance_future_interval(
 ) -> int | None:
     """Rows that were in the future keep their wrong times when live logs have closed the gap.
 
-    Logs that fill it ahead of the clock are a simulation, so the remaining gaps decide anew.
+    Logs that fill all of it ahead of the clock are a simulation.
     """
     if window.future_interval is None:
         return None
     resolution, limit = window.resolution, current_time + MAX_ZONE_OFFSET_SECONDS
     added = (part for part in partitions if part.identity not in stored_identities)
     starts = count_regular_rows(added, None, resolution)
-    if any(limit < start < window.future_interval for start in starts):
+    counts, first = count_regular_rows(partitions, None, resolution), window.future_interval
+    if any(limit < start < first for start in starts) and not any(
+        seconds > MAX_ZONE_OFFSET_SECONDS and limit < previous + resolution + seconds <= first
+        for previous, seconds, _ in IntervalIndex(counts).iterate_gaps(resolution)
+    ):
         return None
     last = max([current_time - current_time % resolution, *(x for x in starts if x <= limit)])
-    first = max(window.future_interval, last + resolution)
-    counts = count_regular_rows(partitions, None, resolution)
+    first = max(first, last + resolution)
     return first if counts and min(counts) < first <= max(counts) else None

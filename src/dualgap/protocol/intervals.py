@@ -28,7 +28,7 @@ MAX_OUTAGE_SECONDS = 7 * 86_400
 # These lower the ratio of a window for such a gap, and for one that only one file follows.
 LONG_GAP_FACTOR, SINGLE_FILE_FACTOR = 1 / 2, 1 / 4
 # The row counts of logs vary with this period.
-DAY_SECONDS = 86_400
+DAY_SECONDS, HOUR_SECONDS = 86_400, 3600
 # Logs may have local times. Rows that are further ahead of the current time have a wrong clock.
 MAX_ZONE_OFFSET_SECONDS = 14 * 3600
 MAX_CACHED_PARTITION_COUNT = 2**16
@@ -130,13 +130,15 @@ def find_newest_interval(
     """Return the interval from which ages count, or None if counts is empty.
 
     counts are those of count_regular_rows. Either window or half_life, in seconds, tells how many
-    rows a later interval would discard. single_file_gap is given if they would be deleted, which
-    needs more evidence at a gap of the whole window, unless later rows fill the window on that day.
+    rows a later interval would discard. With a window, single_file_gap is given if they would be
+    deleted, which needs more evidence at a gap of the whole window, unless later rows fill the
+    window on that day.
     """
     index = IntervalIndex(counts)
     span = window or WEIGHTED_HALF_LIFE_COUNT * half_life
     for previous, seconds, later_count in index.iterate_gaps(resolution):
-        if not window and _has_resumed(index, previous, seconds):
+        is_single_file = single_file_gap is not None and previous in single_file_gap
+        if not (window or is_single_file) and _has_resumed(index, previous, seconds, resolution):
             continue
         row_count = index.count_rows(previous - span, previous)
         kept_count: float = index.count_rows(previous + seconds - span, previous)
@@ -145,24 +147,22 @@ def find_newest_interval(
         is_total_loss = kept_count < MIN_KEPT_FRACTION * row_count
         max_ratio: float = MAX_TOTAL_LOSS_RATIO if is_total_loss else MAX_LOSS_RATIO
         is_catch_up = seconds < DAY_SECONDS and index.populated[-1] - previous >= seconds + window
-        if single_file_gap is not None and seconds >= window and not is_catch_up:
-            max_ratio *= SINGLE_FILE_FACTOR if previous in single_file_gap else 1
+        if window and single_file_gap is not None and seconds >= window and not is_catch_up:
+            max_ratio *= SINGLE_FILE_FACTOR if is_single_file else 1
             max_ratio *= LONG_GAP_FACTOR if seconds > MAX_OUTAGE_SECONDS else 1
         if row_count - kept_count > max_ratio * later_count:
             return previous
     return max(index.populated, default=None)
 
 
-def _has_resumed(index: IntervalIndex, previous: int, seconds: int) -> bool:
-    """Whether two ordinary intervals follow a pause within a day, as after a weekend.
+def _has_resumed(index: IntervalIndex, previous: int, seconds: int, resolution: int) -> bool:
+    """Whether the day after a pause, such as a weekend, has the rows of two usual hours.
 
-    That suffices for ages, which delete nothing.
+    That suffices for ages, which delete nothing. Longer intervals count instead of hours.
     """
-    first = bisect_left(index.populated, previous + 1)
-    stop = bisect_left(index.populated, index.populated[first] + DAY_SECONDS + 1)
-    counts = (index.count_rows(start - 1, start) for start in index.populated[first:stop])
-    ordinary_count = sum(MAX_LOSS_RATIO * count >= index.usual_count for count in counts)
-    return seconds <= MAX_OUTAGE_SECONDS and ordinary_count > 1
+    row_count = index.count_rows(previous, previous + resolution + seconds + DAY_SECONDS)
+    min_count = 2 * index.usual_count * max(1, HOUR_SECONDS / resolution)
+    return seconds <= MAX_OUTAGE_SECONDS and row_count >= min_count
 
 
 def find_single_file_gap(partitions: Iterable[Partition], resolution: int) -> range:
@@ -198,18 +198,20 @@ def find_sparse_tail(counts: Mapping[int, int], newest: int, resolution: int, wi
     return previous if is_sparse else newest
 
 
-def find_origin_of_ages(counts: Mapping[int, int], resolution: int, half_life: int) -> int | None:
+def find_origin_of_ages(
+    counts: Mapping[int, int], resolution: int, half_life: int, single_file_gap: range
+) -> int | None:
     """Like find_newest_interval for counts in the order of import, which identifies a backfill.
 
     The first file may have wrong times instead. So the rows from its first interval on must cover
     half of a day or of the weighted time, and have an eighth of the backfill's rows per interval.
     """
-    if (newest := find_newest_interval(counts, resolution, half_life=half_life)) is None:
+    if (newest := find_newest_interval(counts, resolution, 0, half_life, single_file_gap)) is None:
         return None
     if newest >= (first := next(iter(counts))):
         return newest
     later = {start: count for start, count in counts.items() if start >= first}
-    last = find_newest_interval(later, resolution, half_life=half_life) or first
+    last = find_newest_interval(later, resolution, 0, half_life, single_file_gap) or first
     seconds = last + resolution - first
     is_backfill = (
         last > first

@@ -68,7 +68,8 @@ class Window(NamedTuple):
         Stray rows retain one while they are current, which is from min_interval to the interval
         after the newest one of partitions. Beside a large backlog, a file's ordinary rows are stray
         too, so they are also compared with the row count of a usual file. However few they are,
-        they are correct if hardly any lie in the future, as those of a campaign after its peak.
+        they are correct if they have several intervals and fewer lie in the future, as those of a
+        campaign after its peak.
         """
         if (start := self.min_interval) is None:
             return frozenset()
@@ -80,14 +81,13 @@ class Window(NamedTuple):
         )
 
         def is_retained(part: Partition) -> bool:
-            if find_last_regular_interval(part, self.resolution) >= start:
+            if (last := find_last_regular_interval(part, self.resolution)) >= start:
                 return True
             counts = count_interval_rows([part], start)
             current_count = sum(count for item, count in counts.items() if item in current)
-            future_count = count_interval_rows(
-                [part], current.stop + MAX_CLOCK_SKEW_SECONDS
-            ).total()
-            if current_count > MAX_LOSS_RATIO * future_count:
+            future = count_interval_rows([part], current.stop + MAX_CLOCK_SKEW_SECONDS)
+            stray_count = sum(last < item < current.stop for item, _ in part.interval_row_counts)
+            if current_count > future.total() and stray_count > 1:
                 return True
             return max(2 * counts.total(), MAX_LOSS_RATIO * current_count) > usual_count or any(
                 item in current for item in list_retaining_intervals(part, self.resolution)
