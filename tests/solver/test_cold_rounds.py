@@ -8,6 +8,7 @@ import pytest
 from benchmarks.simulation import count_rounds, create_job
 from dualgap.model.objective import Objective
 from dualgap.solver.problem import Problem
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.solver.hourly_logs import generate_hour
 
 pytestmark = pytest.mark.slow
@@ -55,3 +56,12 @@ def test_lasso_on_revenue_stays_stable_at_a_small_rho():
     rows = dataclasses.replace(rows, labels=revenues)
     job = create_log_job([rows], 4, "squared", l1=20, target_gap=1e-3)
     assert count_rounds(job, 130) <= 130
+
+
+@mark_known_issue("lasso-lags-on-heavy-tailed-labels")
+def test_lasso_on_heavy_tailed_revenue_certifies():
+    rows = generate_hour(0, 50_000)
+    revenues = rows.labels * np.random.default_rng(0).lognormal(3, 2, rows.row_count)
+    rows = dataclasses.replace(rows, labels=revenues)
+    if count_rounds(create_log_job([rows], 4, "squared", l1=10, target_gap=0.03), 100) > 100:
+        raise KnownIssueError("the job did not certify within 100 rounds")
