@@ -50,5 +50,8 @@ Three of 80 seeds missed the bound, all after bots.
 
 The documented refreshes kept their rounds. A model tester's ridge job, with 237 rounds warm and 36 cold, left no script; the second row imitates it, but its worst case was 58 against 32.
 
-**Open.** With only L1, 0.1% clicks and widely varying weights, the first pass can raise the objective tenfold, cold or warm, and `F` can then stay just above the target. Seed 1 is such a job.
+With only L1, 0.1% clicks and widely varying weights, the first pass can raise the objective tenfold, cold or warm. The other miss, seed 1, then stalled with `F` just above the target.
+After [the fix of that stall](bugs/bug-l1-stalls-on-rare-clicks.md) it takes 37 rounds against 43, and seeds 1000 to 1119 all still meet the bound.
+
+**Open.** Counts vary by about two rounds with the rounding, and the closest seed is at 99% of the bound, so other seeds may miss it narrowly.
 A warm start [with sentinels](bugs/bug-warm-start-fails-with-sentinels.md) is unchanged, because hinge loss never had the small `rho`.
