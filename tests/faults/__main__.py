@@ -47,9 +47,8 @@ async def run_clients(arguments: argparse.Namespace, client: RecordedClient) -> 
     print("recording", flush=True)
     try:
         await record_requests(
-            client.urls,
+            client,
             arguments.model,
-            client.writer,
             load_ended,
             reader_count=arguments.readers,
             read_interval=arguments.read_interval,
@@ -62,8 +61,8 @@ async def run_clients(arguments: argparse.Namespace, client: RecordedClient) -> 
 
 
 def run_record(arguments: argparse.Namespace) -> int:
-    writer = HistoryWriter(arguments.history)
-    client = RecordedClient(arguments.cluster.split(","), writer, arguments.timeout)
+    urls, writer = arguments.cluster.split(","), HistoryWriter(arguments.history)
+    client = RecordedClient(urls, writer, arguments.timeout, arguments.tls_directory)
     try:
         uvloop.run(run_clients(arguments, client))
     finally:
@@ -96,6 +95,7 @@ def main() -> None:
     dataset = {"type": parse_dataset, "metavar": "NAME=DIRECTORY"}
     add = add_command("record", run_record, "poll until SIGTERM, then read the final state")
     add("--cluster", required=True, metavar="URL,...")
+    add("--tls-directory", type=Path, help="the operator credential of a cluster with TLS")
     add("--model", required=True)
     add("--seconds", type=float, help="stop after this time")
     add("--readers", type=int, default=100)

@@ -4,6 +4,7 @@ import functools
 import http.client
 import itertools
 import json
+import ssl
 import subprocess
 import time
 import urllib.error
@@ -21,7 +22,6 @@ ACTIVE_STATES = ("queued", "running")
 PROGRESS_TIMEOUT = 180.0
 REQUEST_TIMEOUT = 5.0
 UNAVAILABLE_STATUSES = (None, 503, 4)
-_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 wait_until = functools.partial(helpers.wait_until, timeout=PROGRESS_TIMEOUT)
 
@@ -32,12 +32,34 @@ def run_dualgap(*arguments: object) -> str:
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def load_tls_context(tls_directory: Path | None) -> ssl.SSLContext:
+    """Without tls_directory, the context trusts no server and suits only http:// URLs."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if tls_directory:
+        context.load_verify_locations(tls_directory / "ca.pem")
+        context.load_cert_chain(tls_directory / "certificate.pem", tls_directory / "key.pem")
+    return context
+
+
+def create_url_opener(tls_directory: Path | None) -> urllib.request.OpenerDirector:
+    handler = urllib.request.HTTPSHandler(context=load_tls_context(tls_directory))
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), handler)
+
+
 class RecordedClient:
     def __init__(
-        self, urls: Sequence[str], writer: HistoryWriter, timeout: float = PROGRESS_TIMEOUT
+        self,
+        urls: Sequence[str],
+        writer: HistoryWriter,
+        timeout: float = PROGRESS_TIMEOUT,
+        tls_directory: Path | None = None,
     ) -> None:
         self.urls = list(urls)
         self.writer = writer
+        self.tls_directory = tls_directory
+        self.cluster_arguments = ["--cluster", ",".join(urls)]
+        self.cluster_arguments += [f"--tls-directory={tls_directory}"] if tls_directory else []
+        self._opener = create_url_opener(tls_directory)
         self._timeout = timeout
         self._url_cycle = itertools.cycle(urls)
         self._url = next(self._url_cycle)
@@ -51,7 +73,7 @@ class RecordedClient:
         start_time = time.monotonic()
         try:
             try:
-                reply = _OPENER.open(message, timeout=REQUEST_TIMEOUT)
+                reply = self._opener.open(message, timeout=REQUEST_TIMEOUT)
             except urllib.error.HTTPError as error:
                 reply = error
             with reply:
@@ -78,7 +100,7 @@ class RecordedClient:
         environment: dict[str, str] | None = None,
     ) -> Event:
         """Run one CLI command, which gets all URLs."""
-        command = [*map(str, arguments), "--cluster", ",".join(self.urls), "--json"]
+        command = [*map(str, arguments), *self.cluster_arguments, "--json"]
         start_time = time.monotonic()
         result = subprocess.run(
             [*DUALGAP_COMMAND, *command],

@@ -1,4 +1,4 @@
-"""Clusters of real processes on etcd, started through the CLI."""
+"""Clusters of real processes, started through the CLI."""
 
 import contextlib
 import http.client
@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import urllib.error
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -16,7 +17,7 @@ import psutil
 
 from dualgap.cluster.ports import PortReservations
 from dualgap.consensus.etcd_gateway import GATEWAY_HOST
-from tests.faults.client import run_dualgap, wait_until
+from tests.faults.client import create_url_opener, run_dualgap, wait_until
 from tests.faults.proxy import HOST, ProxyNetwork, Rule
 from tests.helpers import DUALGAP_COMMAND
 
@@ -33,6 +34,7 @@ class Cluster:
         self.pids: dict[str, int] = {}
         self.urls: dict[str, str] = {}
         self.data_directories: dict[str, Path] = {}
+        self.operator_credential: Path | None = None
 
     def list_nodes(self, *roles: str) -> list[str]:
         return [node_id for node_id, role in self.roles.items() if not roles or role in roles]
@@ -97,13 +99,25 @@ class LaunchedCluster(Cluster):
 class ProxiedCluster(Cluster):
     """Role commands behind proxies. urls bypass them, so clients reach an isolated coordinator.
 
-    The Raft traffic between etcd members is not proxied.
+    The Raft traffic between etcd members is not proxied. With member_count=0, the store is SQLite.
+    With has_tls, a rule's pattern matches no message.
     """
 
     def __init__(
-        self, directory: Path, worker_count: int, server_count: int, member_count: int = 3
+        self,
+        directory: Path,
+        worker_count: int,
+        server_count: int,
+        member_count: int = 3,
+        has_tls: bool = False,
     ) -> None:
         super().__init__(directory)
+        self.sqlite_path = directory / "store" / "metadata.sqlite3"
+        (directory if member_count else self.sqlite_path.parent).mkdir(parents=True, exist_ok=True)
+        self._origin = f"{'https' if has_tls else 'http'}://{HOST}"
+        if has_tls:
+            run_dualgap("certs", "--directory", directory / "tls")
+            self.operator_credential = directory / "tls" / "operator"
         self.network = ProxyNetwork(self.pids)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._reservations = PortReservations()
@@ -128,14 +142,15 @@ class ProxiedCluster(Cluster):
         for node_id, role in self.roles.items():
             self.data_directories[node_id] = directory / node_id
             advertised = ports if role == "metadata" else proxies
-            endpoints = ",".join(f"http://{HOST}:{advertised[member]}" for member in members)
+            endpoints = ",".join(f"{self._origin}:{advertised[member]}" for member in members)
             self._arguments[node_id] = [
                 role,
                 f"--node-id={node_id}",
                 f"--data-directory={directory / node_id}",
                 f"--listen={HOST}:{ports[node_id]}",
                 f"--advertise={HOST}:{advertised[node_id]}",
-                f"--metadata-endpoints={endpoints}",
+                f"--metadata-endpoints={endpoints or f'sqlite:///{self.sqlite_path}'}",
+                *[f"--tls-directory={directory / 'tls'}"] * has_tls,
             ]
             ready_port = ports[node_id]
             if role == "metadata":
@@ -146,8 +161,7 @@ class ProxiedCluster(Cluster):
                 ]
             self.ready_ports[node_id] = ready_port
             if role == "coordinator":
-                self.urls[node_id] = f"http://{HOST}:{ports[node_id]}"
-        directory.mkdir(parents=True, exist_ok=True)
+                self.urls[node_id] = f"{self._origin}:{ports[node_id]}"
         self.start_nodes(self.list_nodes())
 
     def start_nodes(self, node_ids: Collection[str], command_prefix: Sequence[str] = ()) -> None:
@@ -209,11 +223,14 @@ class ProxiedCluster(Cluster):
 
     def read_readiness(self, node_id: str) -> tuple[int, str]:
         """Return the status and body of /v1/ready, with status 0 if the node does not answer."""
-        connection = http.client.HTTPConnection(HOST, self.ready_ports[node_id], timeout=10)
-        with contextlib.closing(connection), contextlib.suppress(OSError):
-            connection.request("GET", "/v1/ready")
-            response = connection.getresponse()
-            return response.status, response.read().decode()
+        url = f"{self._origin}:{self.ready_ports[node_id]}/v1/ready"
+        with contextlib.suppress(OSError):
+            try:
+                response = create_url_opener(self.operator_credential).open(url, timeout=10)
+            except urllib.error.HTTPError as error:
+                response = error
+            with response:
+                return response.status, response.read().decode()
         return 0, ""
 
     def wait_until_ready(self, node_ids: Iterable[str]) -> None:

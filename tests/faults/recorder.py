@@ -10,7 +10,7 @@ from typing import Any
 import aiohttp
 
 from tests.faults.checks.observations import COMPLETE_ROUND_COUNT
-from tests.faults.client import ACTIVE_STATES, REQUEST_TIMEOUT, RecordedClient
+from tests.faults.client import ACTIVE_STATES, REQUEST_TIMEOUT, RecordedClient, load_tls_context
 from tests.faults.history import Event, HistoryWriter, decode_response
 
 DOWNLOAD_TIMEOUT = 300.0
@@ -112,9 +112,8 @@ class Recorder:
 
 
 async def record_requests(
-    urls: Sequence[str],
+    client: RecordedClient,
     model: str,
-    writer: HistoryWriter,
     stop_event: asyncio.Event,
     *,
     reader_count: int,
@@ -123,9 +122,10 @@ async def record_requests(
     status_interval: float,
 ) -> None:
     """Poll until stop_event is set."""
-    connector = aiohttp.TCPConnector(limit=0)
+    urls = client.urls
+    connector = aiohttp.TCPConnector(limit=0, ssl=load_tls_context(client.tls_directory))
     async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as group:
-        recorder = Recorder(session, urls, model, writer)
+        recorder = Recorder(session, urls, model, client.writer)
         coroutines = [
             *(recorder.run_reader(index, read_interval) for index in range(reader_count)),
             *(recorder.run_downloader(index, download_interval) for index in range(len(urls))),

@@ -5,7 +5,7 @@ import itertools
 import subprocess
 import sys
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -35,13 +35,14 @@ class Scenario:
         self.cluster = cluster
         self.model = model
         self.datasets = {DATASET: data_directory}
-        self.client = RecordedClient(list(cluster.urls.values()), HistoryWriter(directory))
+        self._writer = HistoryWriter(directory)
+        self.client = self._connect_client(list(cluster.urls.values()))
         self._job_counter = itertools.count(1)
 
     @contextlib.contextmanager
     def run_readers(self, *options: str) -> Iterator[None]:
         command = [*BOUND_TO_PARENT, sys.executable, "-m", "tests.faults", "record", *options]
-        command += ["--cluster", ",".join(self.client.urls), "--model", self.model]
+        command += [*self.client.cluster_arguments, "--model", self.model]
         command += ["--history", str(self.client.writer.directory)]
         with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY, stdout=subprocess.PIPE) as process:
             try:
@@ -119,12 +120,15 @@ class Scenario:
 
     def create_client(self, first_coordinator: str) -> RecordedClient:
         urls = sorted(self.client.urls, key=self.cluster.urls[first_coordinator].__ne__)
-        return RecordedClient(urls, self.client.writer)
+        return self._connect_client(urls)
+
+    def _connect_client(self, urls: Sequence[str]) -> RecordedClient:
+        return RecordedClient(urls, self._writer, tls_directory=self.cluster.operator_credential)
 
     def wait_for_other_leader(self, previous: str) -> None:
         """Also direct later requests to another coordinator, because previous may not answer."""
         urls = [url for node_id, url in self.cluster.urls.items() if node_id != previous]
-        get_status = RecordedClient(urls, self.client.writer).get_status
+        get_status = self._connect_client(urls).get_status
         leaders = wait_until(lambda: {get_status()["leader"]} - {previous}, "another leader")
         self.client = self.create_client(leaders.pop())
 
