@@ -60,11 +60,13 @@ def pause_machine(machine, seconds):
 
 
 def count_worker_messages(cluster):
-    """Return a counter of the messages that workers send from now on, by the target's role."""
+    """Return a counter of the requests that workers send from now on, by the target's role."""
     counts = Counter()
 
     def count_message(source, target, name):
-        counts[target.partition("-")[0]] += source.startswith("worker")
+        counts[target.partition("-")[0]] += source.startswith("worker") and not name.endswith(
+            "Reply"
+        )
 
     cluster.bus.send_observers.append(count_message)
     return counts
@@ -102,7 +104,8 @@ def test_new_leader_does_not_mistake_other_workers_for_the_previous_owners(seed)
     run_during_job(delay_three_owners, seed)
 
 
-def test_workers_neither_poll_nor_read_the_store_during_an_election():
+@pytest.mark.parametrize("seed", [0, 5])
+def test_workers_neither_poll_nor_read_the_store_during_an_election(seed):
     async def kill_leader(simulation):
         cluster = simulation.cluster
         restart_machines(cluster.list_machines("worker"))  # They now know every coordinator.
@@ -113,12 +116,12 @@ def test_workers_neither_poll_nor_read_the_store_during_an_election():
         (leader,), counts = cluster.list_leaders(), count_worker_messages(cluster)
         leader.begin_outage(loses_power=False)
         await asyncio.sleep(1.2)
-        assert counts["coordinator"] <= 12 * WORKER_COUNT
+        assert counts["coordinator"] <= 10 * WORKER_COUNT
         assert await count_included_workers(simulation, 1) == [WORKER_COUNT]
         assert counts["metadata"] == 0
         leader.end_outage()
 
-    run_during_job(kill_leader)
+    run_during_job(kill_leader, seed)
 
 
 @pytest.mark.parametrize("failure", ["timeout", "refusal"])

@@ -187,6 +187,8 @@ def test_costly_backup_tasks_raise_the_threshold_of_a_race():
         (8, 3, (2.0, 4.0), 40.0, False),  # The cause is probably not in those workers.
         (8, 1, (2.0, 4.0), 12.0, False),
         (8, 1, (6.0,), 0.0, False),  # It may only be reading duals.
+        (8, 1, (1.0,), 0.0, False),  # It has been silent since.
+        (8, 1, (2.0, 1.0), 10.0, False),  # The same, after a part of its rows.
         (16, 1, (2.0, 4.0), 40.0, False),  # Backup tasks run its passes.
     ],
 )

@@ -22,7 +22,8 @@ def compute_share(*attempts, **options):
 
 
 @pytest.mark.parametrize(("worker_count", "slow_count"), [(100, 1), (400, 4)])
-def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count):
+@pytest.mark.parametrize("is_between_jobs", [False, True])
+def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count, is_between_jobs):
     """An attempt takes 1 s and a pass of 2.3 s, at speeds that differ up to 2x, or at a fifth."""
     slowdowns = np.geomspace(2**-0.5, 2**0.5, worker_count)
     slowdowns[:slow_count] = 5
@@ -32,6 +33,11 @@ def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count):
         for count in (2, 16)
     )
     assert first_shares == [MIN_SHARE] * slow_count + [1] * (worker_count - slow_count)
+    if is_between_jobs:
+        throughput = record_attempts(*[attempt] * 4, seconds=(1, 2.3), pass_seconds=2.3)
+        throughput.adopt_recent_speeds()
+        shares = [*throughput.compute_shares(attempt).values()]
+    assert shares[:slow_count] == [MIN_SHARE] * slow_count
     times = (slowdowns * (1 + 2.3 * np.array(shares) / np.mean(shares)))[slow_count:]
     assert times.max() < 1.2 * np.median(times)
 

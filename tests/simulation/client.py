@@ -31,6 +31,8 @@ from tests.simulation.violations import Violation, require_property
 CLIENT_ADDRESS = "client"
 CALL_TIMEOUT = 2.0
 RETRY_SECONDS = 0.2
+# Stands for a cluster's first restore, which another client sends, and which changes every name.
+RESTORE = "restore"
 
 
 class CheckedClient:
@@ -133,14 +135,20 @@ class CheckedClient:
         return list(itertools.takewhile(lambda change: change != request, changes))
 
     def _list_changes_since(self, state, response_index):
-        """A commit adds at most one response."""
-        roots = (item.root for item in (*self._history.states[: state.root.sequence], state))
+        """A commit adds at most one response. The repetition of a restore changes nothing."""
+        roots = [item.root for item in (*self._history.states[: state.root.sequence], state)]
+        restore_ids = dict.fromkeys(
+            next(reversed(root.responses))
+            for root in roots
+            if root.last_restore and root.last_restore.response_count == count_responses(root)
+        )
+        changes = self._changes | dict.fromkeys(list(restore_ids)[:1], RESTORE)
         request_ids = dict.fromkeys(
             next(reversed(root.responses))
             for root in roots
             if count_responses(root) > response_index
         )
-        return [self._changes[request_id] for request_id in request_ids]
+        return [changes[key] for key in request_ids if key in changes or key not in restore_ids]
 
     async def _call_node(self, address, request, timeout):
         try:
@@ -153,11 +161,14 @@ class CheckedClient:
 
 def has_common_name(request, change):
     """Tell whether change writes a name that request reads or writes."""
-    return not get_accessed_names(change)[0].isdisjoint(set.union(*get_accessed_names(request)))
+    names = set.union(*get_accessed_names(request))
+    return change is RESTORE or not get_accessed_names(change)[0].isdisjoint(names)
 
 
 def get_accessed_names(request):
     """Return the written and the read names, independently of the request's own methods."""
+    if request is RESTORE:
+        return set(), set()
     match request:
         case api.AddPartitions() | api.DeleteDataset():
             return {("dataset", request.dataset)}, set()

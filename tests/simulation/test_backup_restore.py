@@ -21,7 +21,7 @@ from dualgap.runtime.concurrency import gather_results
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.records import decode_record
 from tests.simulation import runner
-from tests.simulation.client import CALL_TIMEOUT, RETRY_SECONDS, CheckedClient
+from tests.simulation.client import CALL_TIMEOUT, RETRY_SECONDS
 from tests.simulation.history import History
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EAGER_COLLECTION, Scenario, generate_scenario
@@ -130,13 +130,6 @@ class RestoredHistory(History):
 
 
 def create_target(scenario, source, expected, monkeypatch):
-    """A restore makes every earlier change stale, so only the replies to reads are checked."""
-    is_response_correct = CheckedClient._is_response_correct
-
-    def is_read_correct(client, state, request, reply):
-        return isinstance(request, api.Change) or is_response_correct(client, state, request, reply)
-
-    monkeypatch.setattr(CheckedClient, "_is_response_correct", is_read_correct)
     monkeypatch.setattr(runner, "History", partial(RestoredHistory, source.history, expected))
     # A restore needs an empty cluster, and its repetition one without any later command.
     monkeypatch.setattr(Workload, "run_activities", lambda _: asyncio.sleep(0))
