@@ -24,10 +24,3 @@ def wait_until(
             raise TimeoutError(f"waited timeout={timeout} s for {description}")
         time.sleep(0.05)
     return result
-
-
-def require_tight_primal(version, objective, tolerance=1e-9, loss="logistic"):
-    """The primal of a calibrated model is a bound, which exceeds its objective in third order."""
-    max_excess = 0.01 * version.target_gap if loss == "logistic" else 0.0
-    excess = version.primal - objective
-    assert -tolerance <= excess <= tolerance + max_excess, f"{excess=}, {max_excess=}"

@@ -11,8 +11,9 @@ from dualgap.cluster.certificates import create_certificates
 from dualgap.errors import PermissionDeniedError, UnavailableError
 from dualgap.operations import dataset_evaluation
 from dualgap.transport.calls import Access
+from tests.client.primal_bounds import require_tight_primal
 from tests.client.problems import create_problem, write_partitions
-from tests.helpers import require_tight_primal, wait_until
+from tests.helpers import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -84,7 +85,7 @@ def test_operations_with_dead_worker(cluster, client, credentials, monkeypatch):
     cluster.kill_nodes(["worker-0"])
     metrics = client.evaluate_version("model", "rows")
     assert metrics["row_count"] == 600
-    require_tight_primal(version, metrics["objective"], 1e-8)
+    require_tight_primal(client, version, metrics["objective"], 1e-8)
 
     with (
         Client(cluster.urls, tls_directory=credentials[Access.OPERATOR], retry_timeout=3) as other,

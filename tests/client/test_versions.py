@@ -4,8 +4,8 @@ import pytest
 
 from dualgap import Client
 from dualgap.errors import CollectedError, NotCertifiedError
+from tests.client.primal_bounds import require_tight_primal
 from tests.client.problems import compute_objective, create_problem
-from tests.helpers import require_tight_primal
 
 
 def test_download_of_collected_version_is_not_retried(shared_cluster, shared_client, unique_name):
@@ -32,6 +32,6 @@ def test_warm_start_is_certified_when_retained_rows_change_class(shared_client, 
     model = shared_client.download_model(unique_name)
     primal = compute_objective(matrix, 2 - labels, model.weights, model.intercept, loss, 0, 0.01)
     assert model.metadata.class_labels == (1, 2)
-    require_tight_primal(second, primal, loss=loss)
+    require_tight_primal(shared_client, second, primal)
     assert second.dual <= first.primal  # Exchanging the classes leaves the optimum unchanged.
     assert shared_client.audit_version(unique_name).is_match

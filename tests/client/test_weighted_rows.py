@@ -7,17 +7,15 @@ from scipy.optimize import minimize
 from scipy.special import expit
 
 from dualgap import Client, LocalCluster
-from dualgap.checkpoints.committed_state import find_manifest
-from dualgap.solver.certificate.calibration import MAX_UNEVALUATED_CHANGE
+from tests.client.primal_bounds import read_manifest_and_plan, require_tight_primal
 from tests.client.problems import create_problem
-from tests.helpers import require_tight_primal
 
 GAP = 1e-7
 WINDOW = 6
 
 
 def require_optimum(
-    client, name, matrix, labels, weights=None, offsets=0.0, loss="logistic", tolerance=1e-9
+    client, name, matrix, labels, weights=None, offsets=0.0, loss="logistic", **limits
 ):
     """Check the certified version for l2=10/n. Classification labels are 0 and 1."""
     weights = np.ones(len(labels)) if weights is None else weights
@@ -36,20 +34,15 @@ def require_optimum(
     version, model = client.get_version(name), client.download_model(name)
     objective, _ = compute_objective_and_gradient(np.r_[model.intercept, model.weights])
     assert version.dual <= optimum <= objective + 1e-12
-    assert objective <= version.primal + 1e-9
-    require_tight_primal(version, objective, tolerance, loss)
+    require_tight_primal(client, version, objective, **limits)
     assert version.gap <= version.target_gap
-    assert not client.audit_version(name).mismatches
+    report = client.audit_version(name)
+    assert not report.mismatches and report.primal == pytest.approx(objective, abs=1e-9)
 
 
 def is_incremental(client, name):
     """Tell whether the certified version continued the column sums of its predecessor."""
-
-    async def read_plan(digest):
-        async with client._connection.track_servers():
-            return (await find_manifest(client._connection.blobs, digest))[1]
-
-    return client._run_coroutine(read_plan(client.get_version(name).manifest)).problem.keeps_sums
+    return read_manifest_and_plan(client, client.get_version(name))[1].problem.keeps_sums
 
 
 def move_window(client, name, end):
@@ -131,10 +124,6 @@ def test_default_gap_calibrates_rare_clicks(shared_client, unique_name):
     assert 0.0005 < rate < 0.002
     shared_client.import_matrix(unique_name, matrix, labels)
     entropy = -rate * np.log(rate) - (1 - rate) * np.log1p(-rate)
-    # An unevaluated change c of the intercept adds at most 2 * (sinh(c) - c) times the mean
-    # curvature to the primal, and that curvature is below the earlier mean prediction.
-    change = MAX_UNEVALUATED_CHANGE
-    max_excess = 2 * (np.sinh(change) - change) * np.exp(change) * rate
     # The loose gap certifies an early version, which is far from calibrated.
     for gap in (None, entropy / 4):
         version = shared_client.train_model(unique_name, unique_name, l2="10/n", gap=gap)
@@ -142,4 +131,5 @@ def test_default_gap_calibrates_rare_clicks(shared_client, unique_name):
         model = shared_client.download_model(unique_name)
         predictions = expit(matrix @ model.weights + model.intercept)
         assert predictions.mean() == pytest.approx(rate, rel=0.005)
-        require_optimum(shared_client, unique_name, matrix, labels, tolerance=max_excess)
+        limits = {"curvature": np.mean(predictions * (1 - predictions)), "max_gap_fraction": np.inf}
+        require_optimum(shared_client, unique_name, matrix, labels, **limits)

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 from functools import cache
 
 CLIENT = "client"
-# Files that share fewer distinct rows, in any order, are never refused for an overlap.
-MIN_DISTINCT_COUNT = 8
-# A shared sequence of 32 runs of equal rows is detected, by anchors that cover 30.
+# A file that starts with at least this many of the last rows of another is detected.
+MIN_REPEATED_END_COUNT = 12
+# A shared sequence of 32 runs of equal rows is detected, and one of fewer than 30 rows is not.
 DETECTED_RUN_COUNT, MIN_DETECTED_ROW_COUNT, ANCHOR_COUNT = 32, 30, 64
 # The last value of a complete line, and of a line that a writer has not finished.
 COMPLETE_SUFFIX, UNTERMINATED_SUFFIX = ".25", ".2"
@@ -73,8 +73,26 @@ def collect_windows(rows, size):
     return frozenset(hash(rows[start : start + size]) for start in range(len(rows) - size + 1))
 
 
+def repeats_end(rows, other):
+    sizes = range(MIN_REPEATED_END_COUNT, MIN_DETECTED_ROW_COUNT)
+    return any(rows[:size] == end[-size:] for size in sizes for end in (other, other[:-1]))
+
+
 def may_detect_overlap(rows, other):
-    return not are_versions(rows, other) and len({*rows} & {*other}) >= MIN_DISTINCT_COUNT
+    first, second = (collect_windows(item, MIN_DETECTED_ROW_COUNT) for item in (rows, other))
+    is_shared = bool(first & second) or repeats_end(rows, other) or repeats_end(other, rows)
+    return not are_versions(rows, other) and is_shared
+
+
+def may_detect_rerun(files):
+    """Whether two disjoint groups of files have the same rows, in any order."""
+    files = set(files)
+    while True:
+        counts = Counter(row for rows in files for row in set(rows))
+        repeated = {rows for rows in files if rows and all(counts[row] > 1 for row in rows)}
+        if repeated == files:
+            return any(not are_versions(*pair) for pair in itertools.combinations(files, 2))
+        files = repeated
 
 
 @cache
@@ -185,6 +203,7 @@ def list_refusal_causes(before, command, listing):
             for rows, other in itertools.product(files, [*files, *kept])
             if may_detect_overlap(rows, other)
         ]
+        causes += ["rerun"] * may_detect_rerun([*files, *kept])
         # A file is compared as a prefix with only one of the partitions that start with its rows.
         causes += [
             "prefix of several partitions"

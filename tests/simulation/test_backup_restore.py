@@ -13,7 +13,7 @@ from dualgap.client.backups.store import BackupStore
 from dualgap.client.backups.transfers import create_backup, restore_backup
 from dualgap.client.session.connection import Connection
 from dualgap.coordinator.maintenance.snapshot_leases import SnapshotLeases
-from dualgap.errors import ConflictError, UnavailableError
+from dualgap.errors import ConflictError, StaleRequestError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import Root
 from dualgap.protocol.snapshots import remove_cluster_state
@@ -260,3 +260,16 @@ def test_restore_that_races_with_an_import_loses_neither(delay, store, monkeypat
     partitions = expected.partitions if is_restored else set()
     assert simulation.history.states[-1].partitions == partitions | {("window", "p2")}
     assert bool(simulation.history.states[-1].root.models) == is_restored
+
+
+def test_change_that_began_before_a_restore_is_refused_after_it(store, monkeypatch):
+    source, expected = run_backups(Scenario(0, target_gap=0.1), store)
+    simulation = create_target(Scenario(1), source, expected, monkeypatch)
+
+    async def delay_deletion():
+        request = simulation.client.open_request(api.DeleteDataset("window"))
+        await restore_backup(create_connection(simulation), store, None)
+        assert isinstance(await simulation.client.send_request(request), StaleRequestError)
+
+    simulation.run_scenario(delay_deletion)
+    assert simulation.history.states[-1].partitions == expected.partitions

@@ -55,7 +55,7 @@ def test_windows_have_each_tile_once_and_only_prefetched_pages(monkeypatch, stri
             )
             assert block.source is None or not block.source.has_readahead
         sources = [blocks[index].source for index in window >> TILE_SHIFT]
-        assert stride > 1 or sources.count(None) / len(sources) == pytest.approx(1 / 3, abs=0.15)
+        assert stride > 1 or sources.count(None) / len(sources) == pytest.approx(1 / 3, abs=0.04)
         visited += window.tolist()
     assert (sorted(visited), requests) == (tiles.tolist(), [])
     for source in {block.source for block in blocks} - {None}:

@@ -16,8 +16,8 @@ from dualgap.ingest import file_parts, segments
 from dualgap.ingest.import_planning import SourceDescription, plan_partitions
 from dualgap.protocol import api
 from dualgap.schema.specification import FeatureSpecification
+from tests.client.primal_bounds import require_tight_primal
 from tests.client.problems import create_problem, write_partitions
-from tests.helpers import require_tight_primal
 
 
 def count_rows(client, dataset):
@@ -105,7 +105,7 @@ def test_rows_in_many_segments_are_trained(shared_client, unique_name, monkeypat
     version = shared_client.train_model(unique_name, unique_name, l2=np.float64(0.01))
     model = shared_client.download_model(unique_name)
     losses = np.logaddexp(0, (1 - 2 * labels) * (matrix @ model.weights + model.intercept))
-    require_tight_primal(version, losses.mean() + model.penalty, 1e-8)
+    require_tight_primal(shared_client, version, losses.mean() + model.penalty, 1e-8)
 
 
 def test_expired_lease_repeats_writes(shared_client, tmp_path, unique_name, monkeypatch):
