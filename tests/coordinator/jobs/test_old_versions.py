@@ -56,6 +56,10 @@ class VersionedCluster:
                 capacity - count_bytes(server)
             )
 
+    def free_disks(self):
+        for server in self.servers:
+            server.disks[0].get_free_byte_count = lambda: DEFAULT_FREE_BYTE_COUNT
+
     async def submit_job(self):
         options = JobOptions("last", "other", ("window",), gap=0.1)
         await self.client.send_change(api.SubmitJob(options))
@@ -66,8 +70,7 @@ class VersionedCluster:
     async def require_complete_versions(self):
         assert self.history.states[-1].find_job("last").is_active
         assert self.simulation.cluster.bus.refusal_times
-        for server in self.servers:
-            server.disks[0].get_free_byte_count = lambda: DEFAULT_FREE_BYTE_COUNT
+        self.free_disks()
         await self.wait_for_certificate()
         assert not any(item.is_weights_only for item in self.list_versions())
 
@@ -100,6 +103,28 @@ def test_job_on_full_servers_frees_the_duals_of_old_versions(monkeypatch, option
 
     monkeypatch.setattr("tests.simulation.runner.RECOVERY_TIMEOUT", 2000.0)
     cluster.run_steps(fill_and_train)
+
+
+def test_release_spares_the_latest_and_the_newest_certified_version(monkeypatch):
+    cluster = VersionedCluster(monkeypatch, replica_count=1, server_count=1)
+
+    async def fill_after_uncertified_job():
+        pinned, *_, certified = cluster.list_versions()
+        options = JobOptions("uncertified", "model", ("window",), gap=1e-9, max_rounds=3)
+        await cluster.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: not cluster.history.states[-1].find_job("uncertified").is_active)
+        latest = cluster.list_versions()[-1]
+        assert certified.certified and not latest.certified
+        await asyncio.sleep(40)
+        cluster.fill_disks(cluster.servers)
+        await cluster.submit_job()
+        await wait_until(lambda: any(item.is_weights_only for item in cluster.list_versions()))
+        cluster.free_disks()
+        await cluster.wait_for_certificate()
+        complete = [item for item in cluster.list_versions() if not item.is_weights_only]
+        assert complete == [pinned, certified, latest]
+
+    cluster.run_steps(fill_after_uncertified_job)
 
 
 @pytest.mark.parametrize(
