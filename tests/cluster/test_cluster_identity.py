@@ -100,9 +100,14 @@ def test_server_without_an_intact_cluster_id_refuses_other_stores(tmp_path, star
             expected_files = read_blob_files(directory)
             # Since 0.4.0, a server on SQLite is a witness, which may restore an empty store.
             is_witness = fixture.name >= "0.4.0" and fixture not in ETCD_DIRECTORIES
-            for store_directory in (other.directory, tmp_path / "empty")[: 1 if is_witness else 2]:
+            for store_directory in other.directory, tmp_path / f"empty-{fixture.name}":
                 server = start_node("server", directory, store_directory)
-                assert_refusal(server, "correct --metadata-endpoints")
+                if is_witness and store_directory != other.directory:
+                    assert any("join_delayed" in line for line in server.stderr)
+                    server.kill()
+                    server.wait()
+                else:
+                    assert_refusal(server, "correct --metadata-endpoints")
             assert read_blob_files(directory) == expected_files
 
 
