@@ -12,6 +12,7 @@ from tests.faults.client import wait_until
 from tests.faults.clusters import ProxiedCluster
 from tests.faults.conftest import run_scenario
 from tests.faults.history import History, load_history
+from tests.faults.power_loss import LoopDisks, can_mount_image
 
 WORKER_COUNT = 3
 
@@ -97,6 +98,26 @@ def test_sqlite_keeps_its_commits_after_a_crash_and_a_rollback_of_the_store(
         shutil.rmtree(store_directory)
         shutil.copytree(tmp_path / "old-store", store_directory)
         cluster.start_nodes(cluster.list_nodes())
+
+
+def test_sqlite_keeps_its_commits_after_a_power_loss(click_directory, tmp_path):
+    """The only server loses its unsynced writes, and no other node keeps a cache."""
+    if not can_mount_image(tmp_path):
+        pytest.skip("a power loss needs root, mkfs.ext4 and a loop device")
+    cluster = ProxiedCluster(tmp_path / "cluster", 1, server_count=1, member_count=0)
+    with contextlib.closing(cluster):
+        cluster.wait_until_ready(cluster.list_nodes())
+        disks = LoopDisks(cluster, ["server-0"])
+        others = cluster.list_nodes("coordinator", "worker")
+        with (
+            run_scenario(cluster, click_directory, tmp_path, "clicks") as scenario,
+            scenario.run_endless_job(),
+        ):
+            disks.cut_power()
+            cluster.kill_nodes(others)
+            cluster.replace_disk("worker-0")
+            cluster.start_nodes(others)
+            disks.start_nodes()
 
 
 def test_tls_cluster_keeps_its_commits_after_the_loss_of_a_machine(open_layout_scenario):
