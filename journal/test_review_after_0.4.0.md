@@ -32,7 +32,7 @@ A model that had written neither the product nor these changes compared the test
 | `test_workers_neither_poll_nor_read_the_store_during_an_election` | The test was wrong, and failed 1 of 60 seeds. It counted the replies to the next leader, so an early resumption of the job looked like polling. It now counts requests, and permits 10 per worker instead of 12 messages, of which at least 2 were replies. 80 seeds pass, and undelayed redirects fail it |
 | `test_backup_restore.py` | **Restored.** The oracle knows a restore, and checks all replies. It catches a restore that makes too many requests stale, and a new test one that makes too few |
 | The five ports of the durability protocol | Each follows a contract in [its check](promise_check_0.4.0.md), which was read but not repeated. The test of cluster ids has its omitted case again: that server must wait and change no blob |
-| `test_windows.py` | The tolerance is 0.04 instead of 0.15. Resident tiles now draw their windows independently, with a deviation of 0.01, so 6 of 8 seeds exceed the former 0.02 |
+| `test_windows.py` | The tolerance is 0.04 instead of 0.15. Resident tiles now draw their windows independently, with a deviation of 0.01, so 5 of 8 seeds exceed the former 0.02 |
 | `test_survivor_reads_long_ranges_*` | Interleaved runs withdrew the limit of 4 ranges. Their length is bounded instead |
 | `test_broken_rule_is_caught` | As strict: it skips more seeds of a mutated product, but still needs a violation of the same checks |
 | The endless job's `l2` of 0.001/n | Larger updates, which an audit detects more easily |
@@ -41,7 +41,10 @@ A model that had written neither the product nor these changes compared the test
 ## Histories on SQLite and with TLS
 
 `tests/faults/test_layouts.py` uses the recorder and the checker of the other fault tests, and proxies that forward TLS unchanged.
-Each history is also forged with a stale read and another penalty, which the checker must report. The first two tests took 58 and 26 s on three loaded cores,
+The two histories with node faults are also forged with a stale read and another penalty, which the checker must report. They took 58 and 26 s on three loaded cores,
 and 76 to 84 s when both ran beside a simulator there. All five runs passed.
+
+A third test runs the only server on a loop device, and restarts it from a copy of the image, which lacks the cached writes. That needs no shutdown of a file system,
+and the mount ends with the server. It passed 7 runs of 17 to 40 s, and fails without `fdatasync`. Power losses with etcd, reordered write-backs and partitions of Raft remain untested on real processes.
 
 Two of 20 new seeds of `EventLogs`, 5022 and 5023, retain old rows after a pause of 400 hours. That matches the known issue of an outage of over 7 days.
