@@ -142,8 +142,7 @@ def create_window_job(
     scenario: Scenario, hours: Mapping[int, Rows], previous: InProcessJob | None = None
 ) -> InProcessJob:
     """Each worker has one block of every hour, and each hour a dictionary of its own."""
-    summaries = list(map(summarize_rows, hours.values()))
-    summary = merge_summaries(summaries)
+    summary = merge_summaries(list(map(summarize_rows, hours.values())))
     loss, l1, l2 = OBJECTIVES[scenario.objective]
     penalty = scenario.penalty / summary.weight_sum
     objective = Objective(loss, l1 * penalty, l2 * penalty, True)
@@ -155,7 +154,7 @@ def create_window_job(
         )
 
     problem = create_problem_for_gap(NOMINAL_GAP)
-    error = estimate_rounding_error(problem, problem.constant_loss, summaries)
+    error = estimate_rounding_error(problem, problem.constant_loss)
     gap = compute_default_gap(problem.constant_loss, error)
     count, blocks, packed = scenario.worker_count, {}, {}
     for hour, rows in hours.items():

@@ -42,14 +42,10 @@ def test_default_gap_follows_the_variance_of_the_labels(labels, expected_gap):
     assert plan_gap(labels, loss="squared", gap=0.25) == 0.25
 
 
-@pytest.mark.parametrize(("weight", "is_raised"), [(2.0**-10, False), (2.0**-40, True)])
-def test_default_gap_covers_labels_whose_duals_are_below_their_grid(weight, is_raised):
-    labels = np.arange(1000) < 20
-    weights = np.where(labels, weight, 1.0)
-    mean = np.average(labels, weights=weights)
-    gap, constant_loss = plan_gap(labels, weights=weights, loss="squared"), mean * (1 - mean) / 2
-    ratio = gap / constant_loss
-    assert 1 < ratio <= 10 if is_raised else ratio == pytest.approx(1e-3)
+@pytest.mark.parametrize(("label", "weight"), [(1e8, 1e-16), (2.0**31, 2.0**-48)])
+def test_large_label_with_a_small_weight_does_not_raise_the_default_gap(label, weight):
+    labels, weights = np.r_[label, SIGNS], np.r_[weight, np.ones(len(SIGNS))]
+    assert plan_gap(labels, weights=weights, loss="squared") == pytest.approx(1e-4)
 
 
 @pytest.mark.parametrize("rate", [0.001, 0.03])

@@ -113,12 +113,12 @@ def _create_weighted_plan(
     """dual_factor is the ratio of weightings to those of the warm start's plan."""
     specification, partitions, interval_summaries, offset_bins = rows
     previous = start.plan if start else None
-    summaries, class_labels = _summarize_partitions(
+    summary, class_labels = _summarize_partitions(
         partitions, weightings, interval_summaries, options.loss
     )
     if class_labels:
         _require_two_classes(rows, weightings, class_labels)
-    summary = add_feature_fields(merge_targets(summaries), (part.summary for part in partitions))
+    summary = add_feature_fields(summary, (partition.summary for partition in partitions))
     summary = replace(summary, offset_bins=offset_bins or summary.offset_bins)
     feature_count = options.features or max(1, *(part.feature_count for part in partitions))
     if feature_count < summary.feature_count:
@@ -154,8 +154,9 @@ def _create_weighted_plan(
     problem = create_problem_for_gap(options.gap or NOMINAL_GAP)
     if options.gap is None:
         constant_loss = problem.constant_loss_with_offsets or 0.0
-        error = estimate_rounding_error(problem, constant_loss, summaries)
-        problem = create_problem_for_gap(compute_default_gap(constant_loss, error))
+        problem = create_problem_for_gap(
+            compute_default_gap(constant_loss, estimate_rounding_error(problem, constant_loss))
+        )
     problem = replace(problem, has_sampling_offsets=problem.objective.has_probabilities)
     retired = None
     if previous and problem.keeps_sums:
@@ -196,10 +197,10 @@ def compute_weight_sum(
     """Return the n of a penalty such as "10/n"."""
     _, partitions = _list_partitions(options, datasets)
     weightings = compute_weightings(options, datasets, partitions)
-    summaries, _ = _summarize_partitions(
+    summary, _ = _summarize_partitions(
         _remove_offset_bins(partitions), weightings, interval_summaries, options.loss
     )
-    return merge_targets(summaries).weight_sum / find_max_factor(partitions, weightings)
+    return summary.weight_sum / find_max_factor(partitions, weightings)
 
 
 def merge_offset_bins(
@@ -208,8 +209,7 @@ def merge_offset_bins(
     """Return the bins of a job's rows, after its corrections for negative sampling."""
     loss, class_labels = problem.objective.loss, problem.class_labels
     weightings = list(map(Weighting, weight_scales))
-    summaries, _ = _summarize_partitions(partitions, weightings, {}, loss, class_labels)
-    return merge_targets(summaries).offset_bins
+    return _summarize_partitions(partitions, weightings, {}, loss, class_labels)[0].offset_bins
 
 
 def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> ClassLabels | None:
@@ -344,8 +344,8 @@ def _summarize_partitions(
     interval_summaries: IntervalSummaries,
     loss: Loss,
     class_labels: ClassLabels | None = None,
-) -> tuple[list[RowSummary], ClassLabels | None]:
-    """Return a weighted summary for each partition, or for each of its intervals.
+) -> tuple[RowSummary, ClassLabels | None]:
+    """The result omits the features, which no weighting changes.
 
     A classification needs class_labels unless the summaries have the stored weights.
     Expired rows have the weight 0, but count in the sizes and bounds, because workers hold them.
@@ -364,7 +364,7 @@ def _summarize_partitions(
                 for part in parts
             ]
         summaries += [scale_summary(*pair) for pair in zip(parts, factors, strict=True)]
-    return summaries, class_labels
+    return merge_targets(summaries), class_labels
 
 
 def _validate_warm_start(

@@ -15,12 +15,11 @@ by at most the error that is added to the primal bound or subtracted from the du
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from dualgap.rows.summary import RowSummary
 from dualgap.runtime.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import (
     DUAL_MAGNITUDE,
@@ -103,23 +102,12 @@ def choose_dual_scale(problem: Problem, columns: ColumnSummary) -> tuple[float, 
     return 1.0, columns.conjugate
 
 
-def estimate_rounding_error(
-    problem: Problem, constant_loss: float, summaries: Iterable[RowSummary]
-) -> float:
-    """Return what compute_bounds and the duals' grid add to the gap near the best constant model.
-
-    summaries divide the job's rows into groups of similar weights.
-    """
+def estimate_rounding_error(problem: Problem, constant_loss: float) -> float:
+    """Return what compute_bounds adds to the gap of a model near the best constant one."""
     term_count = problem.nonzero_count / problem.row_count + problem.dense_count + 2
     margin_error = EPSILON * (abs(problem.constant_margin) + problem.max_base_margin) * term_count
     loss_error = margin_error * (margin_error + problem.loss.estimate_slope(constant_loss))
     row_error = 2 * problem.loss.row_error * EPSILON
-    grid_error = sum(
-        problem.loss.estimate_grid_error(item, problem.constant_margin, problem.scales.dual_unit)
-        for item in summaries
-        if item.weight_sum
-    )
-    row_error += grid_error / problem.weight_sum
     return problem.summation_error * constant_loss + loss_error + row_error
 
 

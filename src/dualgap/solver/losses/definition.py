@@ -52,13 +52,6 @@ class LossDefinition(abc.ABC):
     def estimate_slope(self, mean_loss: float) -> float:
         """Return the root mean square of the loss's derivative at mean_loss, or a bound on it."""
 
-    def estimate_grid_error(self, summary: RowSummary, margin: float, dual_unit: float) -> float:
-        """Return the sum of the rows' residuals at margin that integer duals cannot remove.
-
-        It is negligible if the loss bounds its duals.
-        """
-        return 0.0
-
     @abc.abstractmethod
     def choose_intercept_repair(
         self, dual_sum: float, upper_sum: float, lower_sum: float

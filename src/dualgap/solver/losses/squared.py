@@ -43,18 +43,6 @@ class SquaredLoss(LossDefinition):
     def estimate_slope(self, mean_loss: float) -> float:
         return math.sqrt(2 * mean_loss)
 
-    def estimate_grid_error(self, summary: RowSummary, margin: float, dual_unit: float) -> float:
-        """A dual's error e leaves e^2 / (2 * weight), and a dual of 0 leaves the row's loss."""
-        mean, variance, minimum, maximum = get_residuals(summary)
-        loss_sum = summary.weight_sum * (variance + (mean - margin) ** 2) / 2
-        max_loss = max(maximum - margin, margin - minimum) ** 2 / 2
-        if not max_loss:
-            return 0.0
-        # The second term bounds the weight of the row with the largest residual.
-        weight = min(summary.weight_sum / summary.row_count, loss_sum / max_loss)
-        error = summary.row_count * dual_unit**2 / 24
-        return error / weight if error < weight * loss_sum else loss_sum
-
     def choose_intercept_repair(
         self, dual_sum: float, upper_sum: float, lower_sum: float
     ) -> DualRepair:
