@@ -5,11 +5,10 @@
 **Symptom.** A model's record stays after its deletion, so that its numbers only increase. With an hourly name that has a timestamp, the root grows by 1.4 MB a year. Every commit writes it to
 each replica, and encoding and decoding it takes 13 ms.
 
-**Fix.** Once the root has more than 64 records without versions, the leader moves them to a blob, `Root.model_archive`. A change that names such a model first returns its record to the root,
-so no transition needs the blob. A backup has all records in its root, as before, and a restore compares with the archived ones too.
-
-**Cost.** Reusing an archived name takes one more commit. The blob is rewritten once in 65 deletions. If all its replicas are lost, those names start again at version 1, and the next deletion removes the reference.
+**Tried and undone** (85ae21d4). Beyond 64 records without versions, the leader moved them to a blob. A model tester showed that with SQLite the loss of that blob's one server then reissued version numbers,
+without a warning. The root survives such a loss, so the growth is the smaller harm.
 
 **Rejected.** Forgetting old records needs a floor for the numbers of all unknown names, so a new model would not start at version 1. The archive of jobs is rewritten after every job.
+Untried: that blob, with such a floor only after its loss.
 
-**Tests.** `tests/coordinator/state/test_deleted_models.py`. The simulator's extension `selections` archives each record at once.
+**Open.** `test_deleted_models_leave_the_root` is expected to fail. `delete_model(is_temporary=True)` keeps no record.

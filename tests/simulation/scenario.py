@@ -336,7 +336,6 @@ def add_selections(scenario):
     constants = {
         "coordinator.jobs.row_selection.RETENTION_SECONDS": generator.choice([0.5, 20.0]),
         "coordinator.jobs.spare_copies.MAX_BUSY_SECONDS": generator.choice([0.0, 60.0]),
-        "coordinator.maintenance.model_archive.MAX_UNARCHIVED_MODEL_COUNT": 0,
     }
     return replace(
         scenario,

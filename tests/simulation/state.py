@@ -64,7 +64,6 @@ class State:
         """
         root, get_record = self.root, self._replicas.get_record
         references = {self.digest: "root", root.job_archive: "job archive"}
-        references[getattr(root, "model_archive", None) or None] = "model archive"
         references.update(dict.fromkeys(root.datasets.values(), "dataset"))
         references.update((job.history, "round history") for job in self.jobs)
         active_jobs = [job for job in root.jobs if job.is_active]

@@ -16,7 +16,6 @@ from dualgap.coordinator.maintenance.file_workers import FileWorkers
 from dualgap.coordinator.maintenance.garbage_collector import GarbageCollector
 from dualgap.coordinator.maintenance.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.maintenance.metadata_monitor import MetadataMonitor
-from dualgap.coordinator.maintenance.model_archive import archive_models
 from dualgap.coordinator.maintenance.snapshot_leases import SnapshotLeases
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.state.term import TICK_SECONDS, Term
@@ -158,8 +157,7 @@ class Leader:
             case snapshots.DescribeLostBlob():
                 return await self._snapshots.describe_loss({request.digest})
             case snapshots.CheckRestore():
-                root = await self._term.reader.include_archived_models(writer.root)
-                return snapshots.check_restore(root, request.source)
+                return snapshots.check_restore(writer.root, request.source)
             case api.DeleteModel() | api.DeleteDataset():
                 self._removal_deadline = get_loop_time() + LOST_RECORD_REMOVAL_SECONDS
             case api.AddPartitions():
@@ -233,7 +231,6 @@ class Leader:
             with contextlib.suppress(UnavailableError):
                 await self._term.registry.expire_lost_servers()  # Archiving may depend on it.
                 await self._operations.run_exclusively(self._operations.archive_jobs)
-                await self._operations.run_exclusively(lambda: archive_models(self._term))
                 if self._membership.drained_nodes:  # A later leader may have ended the drain.
                     await self._term.confirm_leadership()
                 await self._term.registry.expire_nodes(

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from dualgap.coordinator.jobs.job_planning import read_stored_index, write_initial_manifest
 from dualgap.coordinator.jobs.row_selection import RowSelector, SelectedDatasets
-from dualgap.coordinator.maintenance.model_archive import restore_models
 from dualgap.coordinator.state.change_log import log_change
 from dualgap.coordinator.state.releases import plan_release
 from dualgap.coordinator.state.root_writer import Transition
@@ -135,7 +134,6 @@ class Operations:
                     )
             return decode_response(request, *response)
         transitions.require_recent_request(root, request)
-        await restore_models(self._term, request)
         with log_change(request):
             try:
                 return await handler(request)

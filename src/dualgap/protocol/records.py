@@ -483,12 +483,6 @@ class ModelRecord(msgspec.Struct, frozen=True):
     last_release_time: float | None = None
 
 
-class ModelArchive(msgspec.Struct, frozen=True):
-    """Blob: records without versions, which keep a deleted model's numbers increasing."""
-
-    models: dict[str, ModelRecord]
-
-
 class LastRestore(msgspec.Struct, frozen=True):
     """cluster_id is that of the backup, and response_count includes the restore's response."""
 
@@ -512,8 +506,6 @@ class Root(msgspec.Struct, frozen=True):
     servers holds the node id, address and zone of each server that may have a referenced blob,
     because a rollback of etcd can lose its registration. coordinators and workers hold the node ids
     of the other known nodes. All three are empty with SQLite.
-
-    A record in models supersedes that in model_archive. That of an active job is in models.
     """
 
     record_version: ClassVar[int] = 4
@@ -537,7 +529,6 @@ class Root(msgspec.Struct, frozen=True):
     coordinators: tuple[str, ...] = ()
     workers: tuple[str, ...] = ()
     last_restore: LastRestore | msgspec.UnsetType = msgspec.UNSET
-    model_archive: Digest | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def protected_write_sequences(self) -> ProtectedWriteSequences:

@@ -1,15 +1,13 @@
-"""Removes the references to a lost archive or round history, which no command can name."""
+"""Removes the references to a lost job archive or round history, which no command can name."""
 
 import logging
-from typing import Any
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from dualgap.checkpoints.committed_state import RECORD_TIMEOUT
 from dualgap.coordinator.state.term import Term
 from dualgap.errors import LostRecordError
-from dualgap.protocol.records import Job, JobArchive, ModelArchive, Root, RoundHistory
+from dualgap.protocol.records import Job, JobArchive, RoundHistory
 from dualgap.storage.blob_messages import ProtectedWriteSequences
 from dualgap.storage.digests import Digest
 from dualgap.storage.durability import DurabilityCheck
@@ -18,11 +16,10 @@ logger = logging.getLogger(__name__)
 
 
 async def remove_lost_job_records(term: Term) -> None:
-    """The archives must not change during this call."""
+    """The archive must not change during this call."""
     root = term.writer.root
     archive, archived_jobs = root.job_archive, await term.reader.read_archived_jobs(root)
-    archive_types = {archive: JobArchive, root.model_archive or None: ModelArchive}
-    references = [*archive_types, *(job.history for job in archived_jobs + root.jobs)]
+    references = [archive, *(job.history for job in archived_jobs + root.jobs)]
     digests = list(filter(None, references))
     check = DurabilityCheck(
         term.blobs.network, term.blobs.server_set, ProtectedWriteSequences(0), digests
@@ -34,7 +31,7 @@ async def remove_lost_job_records(term: Term) -> None:
 
     with term.writer.hold_write_sequence() as write_sequence:
         for digest in await check.find_lost_blobs():
-            record_type: Any = archive_types.get(digest, RoundHistory)
+            record_type = JobArchive if digest == archive else RoundHistory
             try:
                 cached_record = await term.reader.read_record(digest, record_type)
                 await term.blobs.put_record(cached_record, write_sequence, RECORD_TIMEOUT)
@@ -46,10 +43,8 @@ async def remove_lost_job_records(term: Term) -> None:
             archive = None
         elif (jobs := remove_histories(archived_jobs)) != archived_jobs:
             archive = await term.blobs.put_record(JobArchive(jobs), write_sequence, RECORD_TIMEOUT)
-
-        def remove_references(root: Root) -> Root:
-            root = replace(root, jobs=remove_histories(root.jobs), job_archive=archive)
-            return replace(root, model_archive=UNSET) if root.model_archive in lost else root
-
-        await term.writer.commit_change(remove_references, write_sequence)
+        await term.writer.commit_change(
+            lambda root: replace(root, jobs=remove_histories(root.jobs), job_archive=archive),
+            write_sequence,
+        )
     logger.warning("lost_job_records_removed digests=%s", sorted(lost))

@@ -24,8 +24,8 @@ class SnapshotLeases:
     async def take_snapshot(self, lease_id: str) -> Snapshot:
         """The caller may use the reply to any copy of its request, so the lease retains all."""
         writer, created_at = self._term.writer, self._term.context.get_wall_time()
-        root = await self._term.reader.include_archived_models(writer.root)
-        root, last_restore, sequence = remove_cluster_state(root), root.last_restore, root.sequence
+        root, last_restore = remove_cluster_state(writer.root), writer.root.last_restore
+        sequence = writer.root.sequence
         blobs, is_complete = await writer.references.find_referenced_blobs(root)
         if not is_complete:
             raise UnavailableError(

@@ -30,7 +30,6 @@ from dualgap.protocol.records import (
     Dataset,
     Job,
     JobArchive,
-    ModelArchive,
     ModelRecord,
     Root,
     RoundHistory,
@@ -51,13 +50,7 @@ from dualgap.storage.weights import WeightIndex
 Record = TypeVar("Record", bound=msgspec.Struct)
 READ_TIMEOUT = 2.0
 # Each change supersedes a whole record, so a larger cache would hold only obsolete copies.
-CACHED_RECORD_COUNTS: dict[type, int] = {
-    Root: 4,
-    JobArchive: 2,
-    ModelArchive: 1,
-    RoundHistory: 4,
-    Dataset: 32,
-}
+CACHED_RECORD_COUNTS: dict[type, int] = {Root: 4, JobArchive: 2, RoundHistory: 4, Dataset: 32}
 # Later models of a warm start are rarely its last, and each costs every reader a download.
 MAX_PENDING_ROUND = 3
 
@@ -209,17 +202,6 @@ class StateReader:
         if root.job_archive is None:
             return ()
         return (await self.read_record(root.job_archive, JobArchive)).jobs
-
-    async def read_archived_models(self, root: Root) -> dict[str, ModelRecord]:
-        """Return none if the archive is lost."""
-        with contextlib.suppress(LostRecordError):
-            if root.model_archive:
-                return (await self.read_record(root.model_archive, ModelArchive)).models
-        return {}
-
-    async def include_archived_models(self, root: Root) -> Root:
-        models = await self.read_archived_models(root) | root.models
-        return msgspec.structs.replace(root, models=models)
 
     async def find_job(self, root: Root, job_id: str) -> Job | None:
         if job := transitions.find_job(root, job_id):

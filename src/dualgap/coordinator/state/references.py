@@ -63,7 +63,6 @@ def list_references(record: Record) -> References:
         case Root():
             references = dict.fromkeys(record.datasets.values(), Dataset)
             references[record.job_archive] = JobArchive
-            references[record.model_archive or None] = None
             versions = [version for model in record.models.values() for version in model.versions]
             # These come first, so that a job or a version that needs the rows replaces the type.
             references.update((version.manifest, PlanReference) for version in versions)
