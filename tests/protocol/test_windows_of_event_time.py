@@ -1,6 +1,5 @@
 """Where a window is after an import. A file is written as its row counts by hour."""
 
-import itertools
 from collections import Counter
 from types import SimpleNamespace
 
@@ -9,31 +8,11 @@ import pytest
 from dualgap.errors import ConflictError
 from dualgap.protocol.import_decision import ImportRules, decide_import
 from dualgap.protocol.intervals import count_regular_rows, find_newest_interval
-from dualgap.protocol.records import Dataset, FilePath, Partition
+from dualgap.protocol.records import Dataset
 from dualgap.protocol.windows import NO_WINDOW, Window, find_last_retaining_interval
-from dualgap.rows.summary import RowSummary
 from dualgap.training.weighting import compute_weightings
 from tests.known_issues import KnownIssueError, mark_known_issue
-
-HOUR = 3600
-FILE_IDS = itertools.count()
-
-
-def create_file(counts):
-    name = f"file-{next(FILE_IDS)}"
-    return Partition(
-        name,
-        name,
-        "",
-        RowSummary(sum(counts.values()), *[0] * 9, ()),
-        0,
-        paths=(FilePath(name),),
-        interval_row_counts=tuple((hour * HOUR, count) for hour, count in sorted(counts.items())),
-    )
-
-
-def create_hours(hours, row_count=1000):
-    return [create_file({hour: row_count}) for hour in hours]
+from tests.protocol.window_support import HOUR, create_file, create_hours
 
 
 def import_files(before, files, hours=24, current_hour=None, **rules):

@@ -33,10 +33,13 @@ def is_newer(source: Version, record: ModelRecord, rows: Mapping[Digest, Dataset
         times = [find_release_time(rows[item.manifest], item.committed_at) for item in compared]
         if any(time is not None and own_interval + window.resolution <= time for time in times):
             return False
-        if record.versions and not compared and record.last_release_time is not None:
-            if not _is_rolled_back(record):  # The plan of the last release is lost.
+        # The plan of the last release may be lost, and a loaded version names no rows.
+        is_release_known = any(item.version == record.last_release for item in compared)
+        if record.versions and not is_release_known and record.last_release_time is not None:
+            if not _is_rolled_back(record):
                 return own_interval + window.resolution > record.last_release_time
-            return own_interval > record.last_release_time  # A loaded version names no rows.
+            if own_interval <= record.last_release_time:
+                return False
     released = [rows[item.manifest].partitions for item in compared]
     return not (released and _is_rolled_back(record)) or _has_new_rows(
         own_rows.partitions, released
