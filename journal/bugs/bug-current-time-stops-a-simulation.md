@@ -11,7 +11,8 @@
 `_find_future_interval` lets any current file end a window in the future, which is how a dataset recovers from a wrong first import.
 
 **Fix of case 1.** Live logs close a gap with times up to 14 h ahead of the clock, and a simulation with later ones. An import that adds such later rows inside the gap now drops the stored `future_interval`
-if no gap of over 14 h remains. The first fix dropped it in any case, and a model tester showed that one small file 15 h ahead then deleted 100 hours of real rows.
+if no gap remains. The first fix dropped it in any case, and a model tester showed that one small file 15 h ahead then deleted 100 hours of real rows.
+The second allowed remaining gaps of 14 h, which one such file still bridged.
 With `--time-resolution 1d`, the day that fills the gap can start before that time, like a live one, and the window still stops.
 
 **Cost.** If a second wrong clock fills the whole gap ahead of the live logs, the window moves as for a simulation.

@@ -7,9 +7,10 @@ Another tester found the same with two datasets, of which the larger had ended 1
 
 **Cause.** Ages crossed a gap only once the later rows were half as many as those that would decay. A dataset with only that market has it too.
 
-**Fix.** Ages cross a gap of up to 7 days if several files follow it, and have the rows of two usual hours within a day. Windows keep the stricter rule, because they delete.
+**Fix.** Ages cross a gap of up to 7 days if several files have their fullest interval within the next day, and the rows of two usual hours. Windows keep the stricter rule, because they delete.
 
 **Tried.** Two intervals with an eighth of the usual rows each. A model tester showed that six wrong rows of a small market, or one file of 60 rows in intervals of 10 minutes, then decayed all real rows.
+Counting all rows of the next day let one device with a wrong clock do so in 14 hours, as another tester showed.
 
 **Rejected.** Taking the origin from the whole dataset fixes only selections, and makes them differ from a job on the same rows in files. The importing machine's clock says nothing in a backtest.
 

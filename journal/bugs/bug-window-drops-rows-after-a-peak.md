@@ -15,4 +15,5 @@ An expired file is remembered with its last expired interval, so that a longer w
 
 **Tests.** `test_few_current_rows_stay_after_the_expired_peak_of_their_file` and `test_longer_window_reads_a_file_again_for_its_few_late_rows`.
 
-**Cost.** A file whose last stray rows are inside the window stays until they expire. If it was deleted while they were still in the future, a fresh import has those rows and `--replace` does not.
+**Cost.** Stray rows in two intervals of every file can still double the stored rows, as in 0.4.0: `test_two_stray_intervals_in_every_file_do_not_grow_the_window` is expected to fail. Lost rows were the greater harm.
+A file whose last stray rows are inside the window stays until they expire. If it was deleted while they were still in the future, a fresh import has those rows and `--replace` does not.

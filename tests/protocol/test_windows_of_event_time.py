@@ -119,6 +119,13 @@ def test_small_current_file_does_not_move_a_simulation_back():
         raise KnownIssueError(f"the window has moved: first_hour={get_first_hour(result)}")
 
 
+def test_small_file_does_not_bridge_a_short_future_gap():
+    result = import_files(None, create_hours(range(58)), 168, 48)
+    result = import_files(result, create_hours(range(82, 106)), 168, 48)
+    result = import_files(result, create_hours([67], 20), 168, 48)
+    assert result.window.future_interval == 82 * HOUR and get_first_hour(result) <= 67 - 167
+
+
 def test_shorter_window_and_large_backfill_are_accepted():
     stored = import_files(None, create_hours(range(1000, 1168)), 168)
     assert len(import_files(stored, create_hours([1168], 20), 1).deleted) == 168
@@ -168,6 +175,15 @@ def test_one_stray_interval_in_every_file_does_not_grow_the_window():
     for hour in range(120):
         result = import_files(result, [create_file({hour: 500, hour + 47: 1})], 48)
     assert len(result.partitions) == 48
+
+
+@mark_known_issue("window-drops-rows-after-a-peak")
+def test_two_stray_intervals_in_every_file_do_not_grow_the_window():
+    result = None
+    for hour in range(120):
+        result = import_files(result, [create_file({hour: 500, hour + 46: 1, hour + 47: 1})], 48)
+    if len(result.partitions) > 48:
+        raise KnownIssueError(f"partition_count={len(result.partitions)}, expected 48")
 
 
 def test_longer_window_reads_a_file_again_for_its_few_late_rows():
@@ -296,6 +312,7 @@ def test_backfill_does_not_change_the_ages(first_hours, first_count, expected):
         ([{hour: 300} for hour in range(88, 96)], 95),
         ([{88: 1000}], 23),
         ([{88: 150}, {89: 150}], 23),
+        ([{23: 800, 140 + index: 200} for index in range(14)], 23),
         ([dict.fromkeys(range(88, 92), 1000)], 23),
         ([{88: 20}, {89: 20}, {720: 1000}, {721: 1000}], 23),
     ],

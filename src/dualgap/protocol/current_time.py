@@ -70,7 +70,7 @@ def _advance_future_interval(
     starts = count_regular_rows(added, None, resolution)
     counts, first = count_regular_rows(partitions, None, resolution), window.future_interval
     if any(limit < start < first for start in starts) and not any(
-        seconds > MAX_ZONE_OFFSET_SECONDS and limit < previous + resolution + seconds <= first
+        limit < previous + resolution + seconds <= first
         for previous, seconds, _ in IntervalIndex(counts).iterate_gaps(resolution)
     ):
         return None

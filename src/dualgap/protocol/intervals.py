@@ -6,8 +6,9 @@ so the newest interval crosses a gap once the rows after it justify what that wo
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate, pairwise
+from operator import itemgetter
 from statistics import median_low
 
 import msgspec
@@ -32,6 +33,9 @@ DAY_SECONDS, HOUR_SECONDS = 86_400, 3600
 # Logs may have local times. Rows that are further ahead of the current time have a wrong clock.
 MAX_ZONE_OFFSET_SECONDS = 14 * 3600
 MAX_CACHED_PARTITION_COUNT = 2**16
+
+# For each partition, the interval with the most rows and its whole row count, ascending.
+FilePeaks = Sequence[tuple[int, int]]
 
 _last_regular_intervals: dict[int, int] = {}
 
@@ -126,19 +130,20 @@ def find_newest_interval(
     window: int = 0,
     half_life: int = 0,
     single_file_gap: range | None = None,
+    file_peaks: FilePeaks = (),
 ) -> int | None:
     """Return the interval from which ages count, or None if counts is empty.
 
     counts are those of count_regular_rows. Either window or half_life, in seconds, tells how many
-    rows a later interval would discard. With a window, single_file_gap is given if they would be
-    deleted, which needs more evidence at a gap of the whole window, unless later rows fill the
-    window on that day.
+    rows a later interval would discard. single_file_gap is given if they would be deleted, which
+    needs more evidence at a gap of the whole window, unless later rows fill the window on that day.
+    file_peaks is given for a job's ages, which need less.
     """
     index = IntervalIndex(counts)
     span = window or WEIGHTED_HALF_LIFE_COUNT * half_life
     for previous, seconds, later_count in index.iterate_gaps(resolution):
-        is_single_file = single_file_gap is not None and previous in single_file_gap
-        if not (window or is_single_file) and _has_resumed(index, previous, seconds, resolution):
+        gap = range(previous + resolution, previous + resolution + seconds)
+        if _has_resumed(file_peaks, gap, index.usual_count, resolution):
             continue
         row_count = index.count_rows(previous - span, previous)
         kept_count: float = index.count_rows(previous + seconds - span, previous)
@@ -147,22 +152,30 @@ def find_newest_interval(
         is_total_loss = kept_count < MIN_KEPT_FRACTION * row_count
         max_ratio: float = MAX_TOTAL_LOSS_RATIO if is_total_loss else MAX_LOSS_RATIO
         is_catch_up = seconds < DAY_SECONDS and index.populated[-1] - previous >= seconds + window
-        if window and single_file_gap is not None and seconds >= window and not is_catch_up:
-            max_ratio *= SINGLE_FILE_FACTOR if is_single_file else 1
+        if single_file_gap is not None and seconds >= window and not is_catch_up:
+            max_ratio *= SINGLE_FILE_FACTOR if previous in single_file_gap else 1
             max_ratio *= LONG_GAP_FACTOR if seconds > MAX_OUTAGE_SECONDS else 1
         if row_count - kept_count > max_ratio * later_count:
             return previous
     return max(index.populated, default=None)
 
 
-def _has_resumed(index: IntervalIndex, previous: int, seconds: int, resolution: int) -> bool:
-    """Whether the day after a pause, such as a weekend, has the rows of two usual hours.
+def _has_resumed(file_peaks: FilePeaks, gap: range, usual_count: int, resolution: int) -> bool:
+    """Whether files with the rows of two usual hours follow gap within a day, as after a weekend.
 
     That suffices for ages, which delete nothing. Longer intervals count instead of hours.
     """
-    row_count = index.count_rows(previous, previous + resolution + seconds + DAY_SECONDS)
-    min_count = 2 * index.usual_count * max(1, HOUR_SECONDS / resolution)
-    return seconds <= MAX_OUTAGE_SECONDS and row_count >= min_count
+    first, stop = (
+        bisect_left(file_peaks, (time, 0)) for time in (gap.stop, gap.stop + DAY_SECONDS + 1)
+    )
+    row_counts = [count for _, count in file_peaks[first:stop]]
+    min_count = 2 * usual_count * max(1, HOUR_SECONDS / resolution)
+    return len(gap) <= MAX_OUTAGE_SECONDS and len(row_counts) > 1 and sum(row_counts) >= min_count
+
+
+def list_file_peaks(partitions: Iterable[Partition]) -> FilePeaks:
+    counts = filter(None, (part.interval_row_counts for part in partitions))
+    return sorted((max(item, key=itemgetter(1))[0], sum(n for _, n in item)) for item in counts)
 
 
 def find_single_file_gap(partitions: Iterable[Partition], resolution: int) -> range:
@@ -199,19 +212,19 @@ def find_sparse_tail(counts: Mapping[int, int], newest: int, resolution: int, wi
 
 
 def find_origin_of_ages(
-    counts: Mapping[int, int], resolution: int, half_life: int, single_file_gap: range
+    counts: Mapping[int, int], resolution: int, half_life: int, file_peaks: FilePeaks
 ) -> int | None:
     """Like find_newest_interval for counts in the order of import, which identifies a backfill.
 
     The first file may have wrong times instead. So the rows from its first interval on must cover
     half of a day or of the weighted time, and have an eighth of the backfill's rows per interval.
     """
-    if (newest := find_newest_interval(counts, resolution, 0, half_life, single_file_gap)) is None:
+    if (newest := find_newest_interval(counts, resolution, 0, half_life, None, file_peaks)) is None:
         return None
     if newest >= (first := next(iter(counts))):
         return newest
     later = {start: count for start, count in counts.items() if start >= first}
-    last = find_newest_interval(later, resolution, 0, half_life, single_file_gap) or first
+    last = find_newest_interval(later, resolution, 0, half_life, None, file_peaks) or first
     seconds = last + resolution - first
     is_backfill = (
         last > first

@@ -8,10 +8,11 @@ from dualgap.errors import InvalidInputError
 from dualgap.protocol.duplicates import get_rows_key
 from dualgap.protocol.intervals import (
     MAX_OUTAGE_SECONDS,
+    FilePeaks,
     count_regular_rows,
     find_newest_interval,
     find_origin_of_ages,
-    find_single_file_gap,
+    list_file_peaks,
 )
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.protocol.windows import get_window
@@ -51,8 +52,8 @@ def compute_weightings(
         for partition, start in zip(partitions, starts, strict=True):
             counts.update(count_regular_rows([partition], start, resolution))
         half_life = parse_duration("half_life", options.half_life)
-        gap = find_single_file_gap(partitions, resolution)
-        newest = _find_job_origin(counts, datasets.values(), resolution, half_life, gap)
+        peaks = list_file_peaks(partitions)
+        newest = _find_job_origin(counts, datasets.values(), resolution, half_life, peaks)
         decay = Decay(half_life=half_life, newest_interval=newest or 0)
     elif options.half_life:
         exponents = (-ages[partition.identity] / options.half_life for partition in partitions)
@@ -68,17 +69,17 @@ def _find_job_origin(
     datasets: Collection[Dataset],
     resolution: int,
     half_life: int,
-    single_file_gap: range,
+    file_peaks: FilePeaks,
 ) -> int | None:
     """A window has no backfill, but may retain a file with a wrong date that it does not follow."""
     if stops := [item.future_interval for item in datasets if item.future_interval is not None]:
         counts = {start: n for start, n in counts.items() if start < max(stops)} or counts
     if any(dataset.min_interval is None for dataset in datasets):
-        return find_origin_of_ages(counts, resolution, half_life, single_file_gap)
+        return find_origin_of_ages(counts, resolution, half_life, file_peaks)
     ends = (get_window(item).find_newest_interval(item.partitions) or 0 for item in datasets)
     limit = max(ends) + MAX_OUTAGE_SECONDS
     current = {start: count for start, count in counts.items() if start <= limit}
-    return find_newest_interval(current or counts, resolution, 0, half_life, single_file_gap)
+    return find_newest_interval(current or counts, resolution, 0, half_life, None, file_peaks)
 
 
 def _simplify_weighting(weighting: Weighting, partition: Partition) -> Weighting:
