@@ -11,4 +11,6 @@ Without the last two, a model tester showed that a file with corrected categorie
 
 **Test.** `test_unselected_rows_end_no_rollback`.
 
-**Cost.** A correction of selected rows that changes none of these, such as one of small numbers, keeps the rollback until the next new rows.
+**Cost.** A correction of selected rows that changes none of these keeps the rollback until the next new rows: `test_corrected_numbers_of_a_selection_end_a_rollback` is expected to fail.
+A model tester showed that the sketch also misses a corrected column with few values beside 50,000 ids. The fix stays, because serving a withdrawn model is worse than a later release.
+Untried: a sum of the selected rows' hashes, which the scan would have to compute.

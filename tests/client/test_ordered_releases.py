@@ -6,6 +6,7 @@ import pytest
 
 from dualgap import ReadOptions
 from dualgap.cli.main import main
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 START_TIME = np.datetime64("2026-01-05T00", "s")
 
@@ -136,3 +137,23 @@ def test_unselected_rows_end_no_rollback(shared_client, unique_name, is_released
     shared_client.promote_version(unique_name, first)
     assert not is_released(train_market("other", *markets, "us"))
     assert is_released(train_market("corrected", *markets, prefix="id"))
+
+
+@mark_known_issue("unselected-rows-undo-a-rollback")
+def test_corrected_numbers_of_a_selection_end_a_rollback(shared_client, unique_name, is_released):
+    def train_market(name, row_count, price):
+        columns = {
+            "label": np.arange(row_count) % 2,
+            "price": [9.5] + [price] * (row_count - 1),
+            "market": ["pl"] * (row_count - 1) + ["us"],
+        }
+        options = ReadOptions(attribute_columns=("market",), feature_count=1024)
+        shared_client.import_table(name := f"{unique_name}-{name}", pa.table(columns), options)
+        shared_client.train_model(name, name, where={"market": "pl"})
+        return name
+
+    first = train_market("first", 20, 0.5)
+    assert is_released(first) and is_released(train_market("bad", 40, 0.5))
+    shared_client.promote_version(unique_name, first)
+    if not is_released(train_market("corrected", 40, 1.5)):
+        raise KnownIssueError("the rollback holds")
