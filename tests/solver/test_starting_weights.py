@@ -37,7 +37,7 @@ def test_weights_are_kept_if_the_new_rows_have_more_positives(trained_window):
 def test_starting_step_is_short_in_the_features_of_a_frequent_click(trained_window):
     previous, window, added = trained_window
     row = np.flatnonzero(added.labels)[0]
-    clicks = [slice_rows(added, row, row + 1)] * 100
+    clicks = [slice_rows(added, row, row + 1)] * 300
     job = start_refresh(previous, window, concatenate_rows([added, *clicks]))
     old_weights, _ = previous.get_model(previous.head)
     changes = job.get_model()[0][: len(old_weights)] - old_weights
