@@ -47,6 +47,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [regression.md](regression.md) | Collinear columns in regression tables | Replaced by the dense block of round-engine.md |
 | [sentinels.md](sentinels.md) | Overlapping sentinel values | Replaced by the dense block of round-engine.md |
 | [uncertified-fuzzed-jobs.md](uncertified-fuzzed-jobs.md) | Uncertified jobs of a warm-start fuzzer | Record |
+| [warm-bound.md](warm-bound.md) | A warm start that is never much slower than a cold one | Current |
+| [cold-rounds.md](cold-rounds.md) | Cold jobs that took too many rounds: large elastic nets, time-ordered rows, the end of L1 jobs | Current |
 
 ## Rounds and scheduling
 
@@ -69,6 +71,7 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [round-overhead.md](round-overhead.md) | The fixed cost of a round | Current |
 | [worker-loading.md](worker-loading.md) | Importing and loading with many threads | Replaced by import-pipeline.md and worker-cache.md |
 | [stragglers.md](stragglers.md) | The first rules for slow workers | Replaced by scheduling.md, and then by shares.md and tasks.md |
+| [memory-budget.md](memory-budget.md) | Where a node's memory goes, and one budget for jobs, operations and downloads | Current |
 
 ## Storage and consensus
 
@@ -191,3 +194,6 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [recorded-limits.md](recorded-limits.md) | Which limits of 0.2.0 are bugs | Record |
 | [cost-of-0.3.0.md](cost-of-0.3.0.md) | What the corrections of 0.3.0 cost | Record |
 | [cost-of-0.5.0.md](cost-of-0.5.0.md) | What the corrections of 0.5.0 cost | Record |
+| [soak.md](soak.md) | 1,000 refreshes under enforced limits | Record |
+| [manual-review.md](manual-review.md) | Verdicts on the manual's contradictions, caveats and refusals | Record |
+| [test_review_after_0.4.0.md](test_review_after_0.4.0.md) | Independent review of the fault tests that changed after 0.4.0 | Record |

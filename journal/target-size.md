@@ -402,3 +402,22 @@ With `l1 = l2 = 1/n`, release 0.4.0 still had the trivial gap after nine rounds 
 1. Does the job certify with the new cycle, and in the predicted 7 to 11 rounds? Does an audit match?
 2. Does admission accept it, and do the workers stay within 3,700 MB?
 3. How many passes does its refresh take?
+
+## The elastic net on 400 workers, at f0c43417
+
+Eight workers shared each machine and its link, and there were 48 servers, because the usual 173 machines were not available. So the times do not compare with the runs above. One run, which took 186 core-hours.
+
+| Round | 1 | 3 | 4 | 6 | 7 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|
+| Seconds | 26 | 67 | 87 | 134 | 151 | 187 | 202 | 219 |
+| Primal | 0.13499 | 0.11862 | 0.11828 | 0.11787 | 0.11787 | 0.11782 | 0.11782 | 0.11781 |
+| Gap | 0.135 | 0.119 | 0.043 | 0.041 | 1.2e-3 | 1.2e-3 | 8.2e-4 | 9.6e-5 |
+
+1. **The job certified in 11 rounds and 233 s**, the upper end of the prediction. It needed two cycles instead of one. The time left was shown from round 9 on, as 55 to 64 s where 45 to 12 remained.
+   **The audit's verdict was not recorded.** Its command ended after about 150 s, and the driver had printed no error 25 s later, but the machines were returned before it printed the result.
+2. Admission accepted the job, and no node was evicted or killed. Workers peaked at 3.74 GB of RSS in the cold job and 4.04 GB in the refresh, mapped rows included, without an enforced limit. Servers peaked at 5.4 GB.
+3. The refresh took four passes and 130 s, of which 9 were the import. Its first pass took 48 s, with a median pull of 12.
+
+The audit had 800 splits, each with a worker's rows. This version's dual bound is that of the next round, so an audit scans the rows twice. That probably explains the doubled traffic of the last run's audit.
+Nearly every worker's second split waited for the memory of its first. One server was absent for a moment during the audit.
+The import took 231 s. For its last 40 s or more, only a few workers parsed their own files, and the one that was examined was a slowed one.

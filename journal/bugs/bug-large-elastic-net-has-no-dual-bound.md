@@ -8,6 +8,6 @@
 
 **Fix.** A large job with any L2 has the cycle of the L2 job. [cold-rounds.md](../cold-rounds.md) has the figures and the failed attempts.
 
-**Test.** `test_large_elastic_net_has_an_early_dual_bound`.
+**Test.** `test_large_elastic_net_has_an_early_dual_bound`. The first case [now certifies in 11 rounds](../target-size.md#the-elastic-net-on-400-workers-at-f0c43417).
 
 **Cost.** If the workers' rows differ much, the job first loses some rounds in the cycle: 20 in all, with 4.2e6 rows on 100 workers.
