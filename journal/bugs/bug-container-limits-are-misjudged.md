@@ -12,3 +12,5 @@
 **Cost.** A server that used more than its request is now limited to it.
 
 **Tests.** `tests/deploy/test_chart_objects.py` and `test_memory_limit_is_the_smallest_of_all_cgroups`. None of this ran on a kubelet.
+
+**Correction.** A model tester found that `values.yaml` still set the workers' limit to 28Gi, whatever they requested. It is removed: `test_memory_limit_of_a_worker_follows_its_request`.

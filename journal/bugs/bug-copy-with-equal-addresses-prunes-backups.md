@@ -12,6 +12,7 @@ The first fix assigned them from the newest on, so the original adopted its copy
 **Tests.** `test_copy_with_the_same_store_id_retains_backups_of_later_states`.
 
 **Open.** A copy that has made more commits than the original's last backup has looks like its continuation, and so does a cluster some time after a rollback of its directories: `test_busy_copy_with_the_same_store_id_retains_the_original` is expected to fail.
+A pruning also deletes the backups that show the fork, so an original's second pruning in a row deletes its idle copy's backup.
 Telling them apart needs a record of each backup in the cluster, which a backup does not write.
 
 **Cost.** After a rollback of the data directories, the later backups are another history, and `restore` needs `--backup`.

@@ -64,6 +64,11 @@ def test_memory_limit_of_a_server_defaults_to_its_request(resources, expected_li
     assert container["resources"]["limits"] == {"memory": expected_limit}
 
 
+def test_memory_limit_of_a_worker_follows_its_request():
+    objects = render_chart({"worker": {"resources": {"requests": {"memory": "64Gi"}}}})
+    assert get_pod(objects, "worker")["containers"][0]["resources"]["limits"] == {"memory": "64Gi"}
+
+
 @pytest.mark.parametrize(
     ("resources", "has_thread_count"),
     [

@@ -46,7 +46,6 @@ worker:
   # A worker has one thread per requested core, and sizes its memory by the limit.
   resources:
     requests: {cpu: 8, memory: 28Gi}
-    limits: {memory: 28Gi}
   # The source of the volume that caches rows. The default is an emptyDir. To limit its size,
   # use an ephemeral volume: a worker cannot see the sizeLimit of an emptyDir on a disk.
   cacheVolume: {}
