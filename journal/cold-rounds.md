@@ -17,13 +17,30 @@ The cycle has no such term in every third round, and at most `2 * sqrt(l2 / H)` 
 | 1.7e7; 400, 40 replaced in each pass | | 5; 12 |
 | 4.2e6; 24, `l2*n` = 0.03 | 9; 14 | 5; 9 |
 
-**Decision:** a job with 2^27 nonzeros has the cycle with any L2. Hourly refreshes of 1e6 rows with those settings took 3 passes instead of 3 or 4.
+**Decision:** a job with 2^27 nonzeros has the cycle unless L1 is 90% of its penalty or more ([below](#the-limit-of-90)), which excludes the last row. Hourly refreshes of 1e6 rows with those settings took 3 passes instead of 3 or 4.
 
 | Not chosen | Why |
 |---|---|
 | The cycle for small jobs too | criteo 21 to 17 and frappe 18 to 14, but by advertiser 15 to 26, and with `l1*n` = 4 and `l2*n` = 0.1 from 15 to 21 |
 | The cycle without L2 | The logs 20 to 14, Criteo-like rows 15 to 16. Its `rho_scale` falls slowly, and scaled duals need an absolute accuracy of `v_j`. Only the other settings have certified such a job with 4e9 rows |
 | A lower limit of `hessian_fraction` that vanishes sooner, or is an eighth as high | 10 to 9 or 8, and the growth with the rows remains |
+
+### The limit of 90%
+
+The first fix gave the cycle to a large job with any L2, which made [nearly pure L1 jobs slower](bugs/bug-large-l1-job-with-a-small-l2-is-slow.md).
+These are rounds with and without the cycle, on one-hot rows with 32 fields and 3 workers. The smaller jobs had the settings of large ones.
+
+| `l1*n`; `l2*n` | L1's fraction | 1.1e6 rows | 4.2e6 rows |
+|---|---|---|---|
+| 10; 3 | 0.64 | 5; 10 | |
+| 10; 1 | 0.84 | 6; 11 | 6; 11 |
+| 1; 0.1 | 0.84 | 11; 18 | |
+| 30; 1 | 0.94 | | 8; 10 |
+| 10; 0.3 | 0.95 | 7; 11 | 8; 12 |
+| 10; 0.1 | 0.98 | 7; 12 | 9; 12, but 17; 11 on real processes |
+| 10; 1e-6 | 1.00 | Over 30; 13 | 22; 13 on real processes |
+
+From 0.94 on, the cycle's gap begins to stall near its target, and the length of that stall varies between runs. The limit is below that, although the cycle was often still faster.
 
 ## Workers with few hours each
 

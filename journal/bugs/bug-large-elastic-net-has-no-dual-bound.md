@@ -6,7 +6,7 @@
 
 **Cause.** The large `rho_j` of frequent features leaves errors in `v` that grow with the rows.
 
-**Fix.** A large job with any L2 has the cycle of the L2 job. [cold-rounds.md](../cold-rounds.md) has the figures and the failed attempts.
+**Fix.** A large job has the cycle of the L2 job unless L1 is 90% of its penalty or more. [cold-rounds.md](../cold-rounds.md) has the figures and the failed attempts.
 
 **Test.** `test_large_elastic_net_has_an_early_dual_bound`. The first case [now certifies in 11 rounds](../target-size.md#the-elastic-net-on-400-workers-at-f0c43417).
 

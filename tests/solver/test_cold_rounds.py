@@ -29,6 +29,15 @@ def test_large_elastic_net_has_an_early_dual_bound(monkeypatch):
     assert records[-1].is_certified
 
 
+def test_negligible_l2_does_not_slow_a_large_l1_job(monkeypatch):
+    monkeypatch.setattr(Problem, "is_large", True)
+    hours = [generate_hour(hour, 20_000) for hour in range(24)]
+    l1_count, net_count = (
+        count_rounds(create_log_job(hours, 3, l1=10, l2=l2), 40) for l2 in (0, 1e-6)
+    )
+    assert net_count <= l1_count + 2 <= 40
+
+
 def test_cycle_ends_if_each_worker_has_one_hour():
     hours = [generate_hour(hour, 1000) for hour in range(168)]
     job = create_log_job(hours, len(hours), l2=10, block_row_count=1000)

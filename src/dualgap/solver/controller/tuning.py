@@ -9,9 +9,11 @@ from dataclasses import dataclass
 from dualgap.solver.controller.safeguard import Safeguard
 from dualgap.solver.problem import Problem
 
-# Logistic loss has the cycle if L1 is less than this fraction of its penalty. A large job has
-# it with any L2, because otherwise hessian_fraction leaves an R that grows with the rows.
+# Logistic loss has the cycle if L1 is less than this fraction of its penalty.
 _MAX_CYCLE_L1_FRACTION = 0.2
+# The same for a large job, because without the cycle hessian_fraction leaves an R that grows with
+# the rows. Nearer to 1, the cycle's gap stalls above the target.
+_MAX_LARGE_CYCLE_L1_FRACTION = 0.9
 
 
 @dataclass(frozen=True)
@@ -93,7 +95,9 @@ class Tuning:
     def __init__(self, problem: Problem, safeguard: Safeguard | None = None) -> None:
         l1 = convert_l1(problem)
         self.is_smooth = problem.loss.is_smooth
-        max_l1_fraction = 1.0 if problem.is_large else _MAX_CYCLE_L1_FRACTION
+        max_l1_fraction = (
+            _MAX_LARGE_CYCLE_L1_FRACTION if problem.is_large else _MAX_CYCLE_L1_FRACTION
+        )
         self.has_cycle = (
             self.is_smooth
             and not problem.loss.is_quadratic
