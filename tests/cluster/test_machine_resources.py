@@ -14,6 +14,7 @@ from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.runtime.parallel import count_cores
 from tests.client.problems import create_problem
 from tests.helpers import wait_until
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 def write_cgroup_files(root_directory, membership, limits):
@@ -83,6 +84,13 @@ def parse_worker_settings(memory_limit):
 def test_memory_limit_of_a_worker_includes_its_process(text, byte_count):
     data_byte_count = wiring._get_memory_byte_count(parse_worker_settings(text))
     assert data_byte_count == byte_count - wiring.PROCESS_BYTES
+
+
+@mark_known_issue("compilation-keeps-a-nodes-memory")
+def test_budget_omits_the_memory_that_a_compiler_has_kept():
+    compiler_memory = b"x" * (wiring.PROCESS_BYTES + 10**7)
+    if wiring._get_memory_byte_count(parse_worker_settings("2GB")) + len(compiler_memory) > 2e9:
+        raise KnownIssueError("the budget and the process exceed --memory-limit")
 
 
 @pytest.mark.parametrize("text", ["32", "0", "GB", "8 gigs"])

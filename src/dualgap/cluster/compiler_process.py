@@ -1,12 +1,13 @@
-"""Compiles the two largest kernels, and those for stored data, in parallel with the others.
+"""Compiles a node's kernels in child processes, because a compiler never returns its memory.
 
-`python -m dualgap.cluster.compiler_process [KERNEL]` compiles one of them, or else all kernels.
-The processes share only the kernel cache, so the failure of one costs time and nothing else.
+`python -m dualgap.cluster.compiler_process [GROUP]` compiles one group, or else all kernels.
+The processes share only the kernel cache. The node compiles what they have not stored in it.
 """
 
 import os
 import subprocess
 import sys
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -14,7 +15,7 @@ import numpy as np
 from numba.core import event
 
 from dualgap.checkpoints.weight_loader import import_weight_changes
-from dualgap.cluster.child_processes import ChildProcess, start_module
+from dualgap.cluster.child_processes import start_module
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.process_setup import exclude_unused_modules, freeze_new_objects
 from dualgap.model.sparse_weights import MAX_DENSE_FEATURE_COUNT, convert_batches
@@ -40,36 +41,48 @@ def load_storage_kernels() -> None:
 
 
 KERNEL_LOADERS = {
+    "block": warmup.load_block_kernels,
     "scan": warmup.load_scan_kernel,
     "pass": warmup.load_pass_kernel,
     "storage": load_storage_kernels,
+    "round": warmup.load_round_kernels,  # It calls kernels of the other groups.
 }
 
 
 class _CompilerStarter(event.Listener):  # type: ignore[misc]
-    """Starts the processes when a kernel is not in the cache."""
+    """Runs the processes at the first kernel that is not in the cache."""
 
     def __init__(self) -> None:
-        self.processes: list[ChildProcess] = []
+        self._has_started = False
 
-    def on_start(self, _: Any) -> None:
-        if not self.processes and count_cores() > 1 and read_memory_limit() >= MIN_MEMORY_BYTES:
-            streams = subprocess.DEVNULL, subprocess.DEVNULL, None
-            for name in KERNEL_LOADERS:
-                self.processes.append(start_module(MODULE_NAME, [name], streams, is_detached=True))
+    def on_start(self, compilation: Any) -> None:
+        if self._has_started:
+            return
+        self._has_started = True
+        cache_path = compilation.data["dispatcher"].stats.cache_path
+        if cache_path and os.access(cache_path, os.W_OK):
+            *names, last_name = KERNEL_LOADERS
+            is_parallel = count_cores() > 1 and read_memory_limit() >= MIN_MEMORY_BYTES
+            for batch in [names] if is_parallel else [[name] for name in names]:
+                _compile_groups(batch)
+            _compile_groups([last_name])
 
     def on_end(self, _: Any) -> None:
         pass
 
 
+def _compile_groups(names: Sequence[str]) -> None:
+    streams = subprocess.DEVNULL, subprocess.DEVNULL, None
+    for process in [start_module(MODULE_NAME, [name], streams, is_detached=True) for name in names]:
+        process.wait()
+
+
 def load_kernels_in_parallel() -> None:
     """Load all kernels of a node. With a complete cache, it starts no process."""
-    with event.install_listener("numba:compile", starter := _CompilerStarter()):
+    with event.install_listener("numba:compile", _CompilerStarter()):
         warmup.load_block_kernels()
-    for process in starter.processes:
-        process.wait()
-    warmup.load_round_kernels()
-    load_storage_kernels()
+        warmup.load_round_kernels()
+        load_storage_kernels()
 
 
 def load_all_kernels() -> None:
