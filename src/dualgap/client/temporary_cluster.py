@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 from dualgap.client.client import Client
 from dualgap.cluster.local import LocalCluster, LocalNode
+from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.errors import UnavailableError
 from dualgap.runtime.concurrency import await_with_check
 from dualgap.runtime.parallel import count_cores
@@ -18,10 +19,16 @@ Result = TypeVar("Result")
 NODE_POLL_SECONDS = 0.5
 # A pass over less input is shorter than the messages of a round, and each worker adds rounds.
 MIN_BYTES_PER_WORKER = 16 * 2**20
+# Each worker has its own process and its own index of the features.
+MIN_MEMORY_BYTES_PER_WORKER = 10**9
 
 
 def choose_worker_count(input_byte_count: int) -> int:
-    return max(1, min(count_cores(), math.ceil(input_byte_count / MIN_BYTES_PER_WORKER)))
+    """With little memory per core, fewer workers have several threads each."""
+    core_count = count_cores()
+    thread_count = math.ceil(core_count * MIN_MEMORY_BYTES_PER_WORKER / read_memory_limit())
+    input_worker_count = math.ceil(input_byte_count / MIN_BYTES_PER_WORKER)
+    return max(1, min(core_count // thread_count, input_worker_count))
 
 
 async def await_with_nodes(
