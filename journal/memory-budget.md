@@ -34,7 +34,7 @@ One worker with two threads and one server. Peaks of anonymous memory in MB, of 
 | A worker's features | Admission estimates them, rather too few. The worker counts them after numbering, and refuses rows that do not fit | An upper bound in admission, which is 4 times the count at the target size |
 | An operation that does not fit | It runs alone. Jobs free copies, records and then their solvers, and their next steps wait | Refusing it while a job runs: a penalty selection evaluates while its own job is running. Cancelling it for a job: an audit would never end beside hourly jobs |
 | Mapped rows | They are not reserved against operations, because the kernel reclaims them | Streaming them for each audit, which would slow the target size |
-| An audit's shards | They wait for splits, so a split never waits for their memory | One queue, which deadlocks after a worker restarts |
+| An audit's shards | They wait for splits, so a split that a shard has polled does not wait for their memory | One queue, which deadlocks after a worker restarts |
 
 **A failed attempt.** A job whose solver was discarded for an operation had no features, so it seemed to fit, and numbered them again beside the operation. The benchmark
 killed the worker. The job now keeps its demand.

@@ -4,8 +4,13 @@ import asyncio
 
 import pytest
 
+from dualgap.operations import audit_tasks
+from dualgap.operations.worker_calls import run_operation
+from dualgap.operations.worker_operations import AuditShard, AuditSplit
+from dualgap.protocol import api
 from dualgap.worker import row_store
 from tests.coordinator.jobs.support import SmallCluster, count_row_bytes
+from tests.coordinator.support import run_steps
 from tests.simulation.history import History
 from tests.storage.fakes import use_virtual_time
 from tests.worker.support import create_store
@@ -35,9 +40,41 @@ async def test_operation_does_not_wait_for_one_that_needs_its_result(tmp_path):
     operations, byte_count, events = store._shared.operations, store._shared.memory_byte_count, []
     async with operations.reserve_memory(byte_count, is_dependent=True), asyncio.timeout(60):
         other = asyncio.create_task(hold_memory(operations, 1, events, "a", is_dependent=True))
-        await hold_memory(operations, byte_count, events, "b")
+        asyncio.get_running_loop().call_later(2, operations.report_blocked_dependent)
+        await hold_memory(operations, byte_count, events, "b", is_prerequisite=True)
     await other
     assert events == ["b", "end of b", "a", "end of a"]
+
+
+@pytest.mark.parametrize("options", [{}, {"is_prerequisite": True}])
+@use_virtual_time
+async def test_operation_waits_for_one_that_does_not_need_its_result(tmp_path, options):
+    store, _ = await create_store(tmp_path, True, 10)
+    operations, byte_count, events = store._shared.operations, store._shared.memory_byte_count, []
+    await asyncio.gather(
+        hold_memory(operations, byte_count, events, "shard", is_dependent=True),
+        hold_memory(operations, byte_count, events, "other", **options),
+    )
+    assert events == ["shard", "end of shard", "other", "end of other"]
+
+
+def test_audit_shard_that_fills_the_memory_can_start_its_split(monkeypatch):
+    """The worker has no result of the split, as after its restart."""
+    cluster = SmallCluster(monkeypatch, {}, worker_count=1)
+    client = cluster.simulation.client
+    monkeypatch.setattr(audit_tasks, "estimate_shard_bytes", lambda _: 2**60)
+
+    async def audit_shard():
+        await cluster.submit_job("job", gap=0.01)
+        await cluster.wait_for_state("certified")
+        digest = (await client.send_request(api.GetVersion("model", "certified"))).manifest
+        nodes = (await client.send_request(api.GetStatus())).nodes
+        worker = next(node for node in nodes if node.role == "worker")
+        request = AuditShard("shard", 0, ((worker, AuditSplit("split", digest, 0, 1, False)),))
+        async with asyncio.timeout(20):
+            assert await run_operation(client.network, [worker], request, 5.0)
+
+    run_steps(cluster.simulation, audit_shard)
 
 
 @use_virtual_time

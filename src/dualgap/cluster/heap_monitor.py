@@ -8,9 +8,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 
-import psutil
-
-from dualgap.worker.free_memory import trim_heap
+from dualgap.worker.free_memory import get_anonymous_bytes, trim_heap
 
 # Above this fraction of the limit, the heap is trimmed after each growth by the second fraction.
 MIN_TRIMMED_FRACTION, MAX_GROWTH_FRACTION = 0.8, 0.02
@@ -22,10 +20,6 @@ MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 0.02, 1.0
 @contextlib.contextmanager
 def run_heap_monitor(max_byte_count: int, get_reserved_bytes: Callable[[], int]) -> Iterator[None]:
     """get_reserved_bytes includes the memory of child processes. Another thread calls it."""
-
-    def get_anonymous_bytes() -> int:
-        sizes = process.memory_info()
-        return int(sizes.rss - sizes.shared)
 
     def monitor_heap() -> None:
         trimmed_size, seconds = 0, 0.0
@@ -40,7 +34,7 @@ def run_heap_monitor(max_byte_count: int, get_reserved_bytes: Callable[[], int])
                 trimmed_size = get_anonymous_bytes()
             seconds = (threshold - size) / MAX_BYTES_PER_SECOND
 
-    process, is_stopped = psutil.Process(), threading.Event()
+    is_stopped = threading.Event()
     if sys.platform == "linux":
         threading.Thread(target=monitor_heap, name="heap-monitor", daemon=True).start()
     try:

@@ -34,6 +34,8 @@ HEADER = struct.Struct("<BQ")
 # The memory of a parser on a large file, and what bounds that on a small one.
 PARSER_BYTES, BYTES_PER_THREAD = 300e6, 120e6
 MIN_PARSER_BYTES, MAX_FILE_EXPANSION = 20e6, 100
+# While a request waits for memory, idle parsers end after at most this time.
+MAX_IDLE_SECONDS = 0.1
 
 
 class ListFiles(Request[dict[bytes, FileState]], frozen=True, tag=True):
@@ -185,26 +187,50 @@ class ParserPool:
                 request = replace(request, thread_count=max(request.thread_count, share))
             if isinstance(request, ParseFile) and request.thread_count > self._max_thread_count:
                 request = replace(request, thread_count=int(self._max_thread_count))
-            if (byte_count := _estimate_parser_bytes(request)) > self._memory_byte_count:
+            byte_count, max_byte_count = _estimate_parser_bytes(request)
+            if byte_count > self._memory_byte_count:
                 raise MemoryFullError(
                     f"a parser needs {byte_count / 1e9:.2f} GB of memory beside the worker's "
                     f"process, which leaves {self._memory_byte_count / 1e9:.2f} GB; give the "
                     "worker more, or import without --on-workers"
                 )
-            async with self._reserve_memory(byte_count):
+            async with self._await_memory(min(max_byte_count, self._memory_byte_count)):
                 yield request
         finally:
             self._semaphore.release()
 
+    @asynccontextmanager
+    async def _await_memory(self, byte_count: float) -> AsyncIterator[None]:
+        """End the idle parsers during the wait, because no reservation covers their memory."""
 
-def _estimate_parser_bytes(request: object) -> float:
+        timer: asyncio.TimerHandle
+
+        def close_idle_parsers() -> None:
+            nonlocal timer
+            self.close()
+            timer = loop.call_later(MAX_IDLE_SECONDS, close_idle_parsers)
+
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(MAX_IDLE_SECONDS, close_idle_parsers)
+        try:
+            async with self._reserve_memory(byte_count):
+                timer.cancel()
+                yield
+        finally:
+            timer.cancel()
+
+
+def _estimate_parser_bytes(request: object) -> tuple[float, float]:
+    """Return the bytes without and with crosses of lists, which the file size does not bound."""
     if not isinstance(request, ParseFile | SampleFile):
-        return MIN_PARSER_BYTES
+        return MIN_PARSER_BYTES, MIN_PARSER_BYTES
     thread_count = request.thread_count if isinstance(request, ParseFile) else 1
-    return min(
-        MIN_PARSER_BYTES + MAX_FILE_EXPANSION * request.file.byte_count,
-        PARSER_BYTES + BYTES_PER_THREAD * thread_count,
-    )
+    limit = PARSER_BYTES + BYTES_PER_THREAD * thread_count
+    byte_count = min(MIN_PARSER_BYTES + MAX_FILE_EXPANSION * request.file.byte_count, limit)
+    specification = request.options.dataset_specification
+    hashing = specification.hashing if specification else None
+    has_crosses = request.options.crosses or (hashing and hashing.crosses)
+    return byte_count, limit if has_crosses else byte_count
 
 
 def _format_request(request: Request[Reply]) -> str:

@@ -158,7 +158,8 @@ class AuditTasks:
                 blocks, read_batch = await self._open_split(request, manifest, plan, threads)
                 problem, index = plan.problem, create_weight_index(plan, manifest)
                 byte_count = self._estimate_split_bytes(problem, blocks)
-                await stack.enter_async_context(self._reserve_memory(byte_count))
+                reservation = self._reserve_memory(byte_count, is_prerequisite=True)
+                await stack.enter_async_context(reservation)
                 batches, weights = split_blocks(blocks, _get_batch_size(problem)), None
                 timer.end_phase("audit_blocks")
                 with TaskSet() as tasks:

@@ -47,11 +47,13 @@ class ReserveMemory(Protocol):
     """That of a worker's OperationMemory."""
 
     def __call__(
-        self, byte_count: float, is_dependent: bool = False
+        self, byte_count: float, is_dependent: bool = False, is_prerequisite: bool = False
     ) -> contextlib.AbstractAsyncContextManager[object]: ...
 
 
-def reserve_nothing(byte_count: float, is_dependent: bool = False) -> contextlib.nullcontext[None]:
+def reserve_nothing(
+    byte_count: float, is_dependent: bool = False, is_prerequisite: bool = False
+) -> contextlib.nullcontext[None]:
     return contextlib.nullcontext()
 
 

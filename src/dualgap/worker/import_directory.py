@@ -2,8 +2,8 @@
 
 import math
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 
 from msgspec.structs import replace
@@ -45,6 +45,7 @@ from dualgap.runtime.concurrency import run_blocking
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.stored_blocks import BlockReader
 from dualgap.worker.file_listing import create_listing, locate_path, split_listing
+from dualgap.worker.free_memory import get_anonymous_bytes, trim_heap
 
 READ_TIMEOUT = 60.0
 # A larger part always gets several threads, or the last one would leave most cores idle for long.
@@ -66,7 +67,7 @@ class ImportDirectory:
         self._context = context
         self._blobs, self._reader = blobs, BlockReader(blobs)
         self._pools: dict[bool, ParserPool] = {}
-        self._operation_count = 0
+        self._operation_count, self._parser_byte_count = 0, 0
 
     async def list_files(self, request: ListWorkerFiles) -> ChunkedListing:
         """Return all chunks."""
@@ -156,7 +157,7 @@ class ImportDirectory:
         Hashing has its own processes, because it waits for the disk while a parser computes.
         """
         assert self._context.fork_parser is not None
-        memory = self._reserve_memory, self._context.memory_byte_count or math.inf
+        memory = self._reserve_parser_memory, self._context.memory_byte_count or math.inf
         pool = ParserPool(self._context.thread_count, self._context.fork_parser, *memory)
         self._operation_count += 1
         try:
@@ -167,6 +168,19 @@ class ImportDirectory:
                 for pool in self._pools.values():
                     pool.close()
                 self._reader = BlockReader(self._blobs)
+
+    @asynccontextmanager
+    async def _reserve_parser_memory(self, byte_count: float) -> AsyncIterator[None]:
+        """A parser is another process, so it cannot reuse the free pages of the worker's heap."""
+        async with self._reserve_memory(byte_count):
+            self._parser_byte_count += int(byte_count)
+            try:
+                required = get_anonymous_bytes() + self._parser_byte_count
+                if required > (self._context.memory_byte_count or math.inf):
+                    await run_blocking(trim_heap)
+                yield
+            finally:
+                self._parser_byte_count -= int(byte_count)
 
     def _locate_file(self, file: SourceFile) -> SourceFile:
         def locate_name(name: str) -> str:

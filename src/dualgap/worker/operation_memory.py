@@ -28,23 +28,26 @@ class OperationMemory:
         self._get_free_bytes, self._make_room = get_free_bytes, make_room
         self._counts = Counter[bool]()  # By is_dependent.
         self._waiting_job_count, self._changes = 0, Notifier()
+        self._blocked_report_count = 0
 
     @contextlib.asynccontextmanager
     async def reserve_memory(
-        self, byte_count: float, is_dependent: bool = False
+        self, byte_count: float, is_dependent: bool = False, is_prerequisite: bool = False
     ) -> AsyncIterator[None]:
-        """The context may wait for another operation only if it is_dependent.
+        """Only a context that is_dependent may wait for an operation, which is_prerequisite.
 
-        Others never wait for such a one, which would be a deadlock.
+        After report_blocked_dependent, a waiting prerequisite starts beside dependent operations
+        even if it does not fit, which prevents a deadlock.
         """
 
         def must_wait() -> bool:
-            if self._counts[True] and not (is_dependent or self._counts[False]):
+            is_awaited = is_prerequisite and self._blocked_report_count > report_count
+            if is_awaited and self._counts[True] and not self._counts[False]:
                 return False
             is_full = self.byte_count + byte_count > self._get_spare_bytes()
             return self._waiting_job_count > 0 or (is_full and self._counts.total() > 0)
 
-        byte_count = int(byte_count)
+        byte_count, report_count = int(byte_count), self._blocked_report_count
         await self._wait_while(must_wait, "operation")
         self.byte_count += byte_count
         self._counts[is_dependent] += 1
@@ -55,6 +58,11 @@ class OperationMemory:
             self.byte_count -= byte_count
             self._counts[is_dependent] -= 1
             self._changes.notify_waiters()
+
+    def report_blocked_dependent(self) -> None:
+        """Call this periodically while an operation of any worker waits for a prerequisite here."""
+        self._blocked_report_count += 1
+        self._changes.notify_waiters()
 
     async def wait_for_operations(self) -> None:
         """Return once the running jobs fit beside the operations. No new one starts until then."""

@@ -112,6 +112,8 @@ def add_operation_handlers(
 
     async def poll_split(request: AuditSplit) -> SplitResult | None:
         if (result := await poll_operation(audits.audit_split, request)) is None:
+            if request.shard_index is not None:
+                shared.operations.report_blocked_dependent()
             return None
         rows, updates = result
         return SplitResult(
