@@ -18,6 +18,7 @@ from dualgap.storage.digests import compute_digest
 from dualgap.storage.placement import ServerSet
 from dualgap.training.manifest import DualGroup
 from dualgap.worker.operations import EXPIRY_SECONDS, PolledOperations, _audit_shard
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.storage.fakes import use_virtual_time
 
 SHARD_COUNT = 100
@@ -91,6 +92,17 @@ async def test_second_attempt_keeps_the_splits_and_the_finished_shards():
 @use_virtual_time
 async def test_second_attempt_avoids_the_live_worker_whose_split_has_failed():
     await FakeWorkers(failing_worker="slow").run_audit(holders=("fast", "fast"))
+
+
+@mark_known_issue("audit-has-no-backup-tasks")
+@use_virtual_time
+async def test_idle_worker_repeats_the_split_of_a_slow_one():
+    groups = [DualGroup(node_id, (), (index,)) for index, node_id in enumerate(SCAN_SECONDS)]
+    manifest, loop = SimpleNamespace(groups=groups, shards=range(1)), asyncio.get_running_loop()
+    start_time = loop.time()
+    await WorkerRunner(FakeWorkers()).audit_manifest("digest", manifest, False)
+    if loop.time() - start_time >= SCAN_SECONDS["slow"]:
+        raise KnownIssueError("the audit waited for the slow worker's scan")
 
 
 @pytest.mark.parametrize("change", [None, "header", "tile", "zeros", "filter"])

@@ -14,6 +14,7 @@ from dualgap.training.memory import SERVER_BYTES_PER_COLUMN
 from dualgap.worker.job import WorkerJob
 from tests.coordinator.jobs.support import ENDLESS, SmallCluster, count_row_bytes
 from tests.coordinator.support import commit_partition, run_steps, stage_partition
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.datasets import MAX_FEATURE_COUNT
 from tests.simulation.history import History
@@ -254,3 +255,33 @@ def test_selection_survives_a_short_drain_between_its_candidates(monkeypatch):
     for name in "_check_jobs", "_check_model":  # These require one chain of rounds per job.
         monkeypatch.setattr(History, name, lambda *_: None)
     run_steps(cluster.simulation, drain_worker)
+
+
+@mark_known_issue("large-l1-model-fails-a-selection")
+def test_l1_selection_of_a_large_model_certifies_or_is_refused_at_submission(monkeypatch):
+    for module in "training.memory", "worker.operations":
+        monkeypatch.setattr(f"dualgap.{module}.MODEL_MEMORY_FRACTION", 1e-9)
+    for name in "_check_jobs", "_check_model", "_check_job_result":
+        monkeypatch.setattr(History, name, lambda *_: None)
+    cluster, failure_reasons = SmallCluster(monkeypatch, {}, worker_count=1), []
+
+    async def select_penalty():
+        client = cluster.simulation.client
+        await wait_until(lambda: cluster.simulation.history.states[-1].datasets)
+        lease = await client.send_request(api.OpenImport("lease"))
+        await stage_partition(client, lease, cluster.list_machines("server"))
+        await commit_partition(client, lease)
+        options = {"l1_path": ("2/n", "1/n"), "l2": "10/n", "validation_dataset": "new"}
+        try:
+            await cluster.submit_job("path", gap=0.03, **options)
+        except InvalidInputError as error:
+            assert "memory" in str(error)
+            return
+        await wait_until(lambda: not cluster.get_job().is_active)
+        if cluster.get_job().state != "certified":
+            failure_reasons.append(cluster.get_job().reason)
+
+    run_steps(cluster.simulation, select_penalty)
+    if failure_reasons:
+        assert "the nonzero weights need more memory" in failure_reasons[0]
+        raise KnownIssueError(failure_reasons[0])
