@@ -93,6 +93,8 @@ class RoundChecker:
                     options.half_life is not None and not is_holdout,
                 )
                 self._job_rows[options.job_id, is_holdout] = identities, choice
+            elif identities and is_holdout:
+                self._job_rows[options.job_id, is_holdout] = identities, None
 
     def record_reply(self, address, request, reply):
         request = request.attempt if isinstance(request, RunTask) else request

@@ -20,6 +20,7 @@ from dualgap.operations.block_groups import pack_block
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from dualgap.rows.matrices import create_rows
+from dualgap.runtime import tasks
 from dualgap.solver.exchange.model_source import host_state
 from dualgap.solver.exchange.set_cache import AnnouncedSet
 from dualgap.solver.kernels.threads import Threads
@@ -92,7 +93,8 @@ def fail_after_call(monkeypatch, module, name, call_index, on_failure=lambda: No
         return result
 
     monkeypatch.setattr(module, name, call_function)
-    monkeypatch.setattr(messages.logger, "disabled", True)
+    for module_logger in messages.logger, tasks.logger:  # Each may log the injected error.
+        monkeypatch.setattr(module_logger, "disabled", True)
     monkeypatch.setattr(loop, "EXPECTED_ERRORS", (*loop.EXPECTED_ERRORS, MemoryError))
 
 
