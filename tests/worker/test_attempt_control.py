@@ -4,8 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from dualgap.training.messages import CancelTask, ShardServers
-from dualgap.worker.attempt_control import AttemptControl
+from dualgap.errors import UnavailableError
+from dualgap.training.messages import CancelTask, ReviseAttempt, ShardServers
+from dualgap.worker.attempt_control import RETRY_SECONDS, AttemptControl
 from dualgap.worker.tasks import WorkerTasks
 from tests.simulation.loop import Scheduler
 
@@ -39,6 +40,25 @@ def test_remaining_time_of_the_encoding_follows_the_recent_shards(shard_count, e
         assert not control.start_shard()
     state.time += 0.005
     assert control.get_progress().remaining_seconds == pytest.approx(expected, rel=0.02)
+
+
+def test_moved_shard_ends_the_pause_between_two_calls():
+    async def call_server(address):
+        if address == "a":
+            raise UnavailableError("connection refused")
+        return scheduler.time
+
+    async def move_shard():
+        request = SimpleNamespace(attempt_id=(1, 1), shards=ShardServers.create("a"), timeout=9)
+        control = AttemptControl(request, lambda: scheduler.time)
+        call = asyncio.create_task(control.call_shard(0, call_server))
+        await asyncio.sleep(RETRY_SECONDS / 10)
+        control.revise_attempt(ReviseAttempt((1, 1), 1, 9.0, ShardServers.create("b")))
+        move_time = scheduler.time
+        assert await call - move_time < RETRY_SECONDS / 10
+
+    scheduler = Scheduler(random.Random(0), 0.0)
+    scheduler.run_coroutine(move_shard())
 
 
 def test_progress_has_the_time_in_which_any_shard_is_awaited():

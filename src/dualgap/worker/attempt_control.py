@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from dualgap.errors import InternalError, UnavailableError
 from dualgap.membership.heartbeats import RECENT_FRACTION, TaskProgress
+from dualgap.runtime.concurrency import Notifier
 from dualgap.solver.exchange.updates import ShardUpdate
 from dualgap.training.messages import ReviseAttempt, RunAttempt
 
@@ -51,6 +52,7 @@ class AttemptControl:
         # The time in which any call was running, until _call_time.
         self._call_seconds = self._call_time = 0.0
         self._calls: dict[int, asyncio.Timeout] = {}
+        self._moves = Notifier()
 
     def revise_attempt(self, revision: ReviseAttempt) -> None:
         previous = self._state
@@ -60,6 +62,8 @@ class AttemptControl:
             for index, call in self._calls.items():
                 if self.addresses[index] != addresses[index] and not call.expired():
                     call.reschedule(0)
+            if self.addresses != addresses:
+                self._moves.notify_waiters()
 
     def start_rows(
         self, get_fraction: Callable[[], float], reserved_seconds: float
@@ -147,4 +151,5 @@ class AttemptControl:
             finally:
                 self._update_call_seconds()
                 del self._calls[index]
-            await asyncio.sleep(RETRY_SECONDS)
+            if self.addresses[index] == address:
+                await self._moves.wait_for_notification(RETRY_SECONDS)
