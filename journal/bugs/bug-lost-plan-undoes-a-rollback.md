@@ -6,8 +6,8 @@
 
 **Cause.** The stored time of the last release counted only if no compared version had a readable plan. Beside a readable older one, the withdrawn rows looked new.
 
-**Fix.** That time counts whenever the last release's own plan is unreadable.
+**Fix.** That time counts whenever the last release's own plan is unreadable. At first that included the release of a deleted model, which a model tester showed to block a restarted backtest.
 
-**Test.** `test_rollback_holds_if_only_the_withdrawn_plan_is_lost`.
+**Test.** `test_rollback_holds_if_only_the_withdrawn_plan_is_lost` and `test_release_of_a_deleted_model_blocks_no_new_rows`.
 
 **Cost.** After such a loss, a correction of the same hour waits for the next hour. Rows without event times have no such time.

@@ -21,3 +21,11 @@ def test_rollback_holds_if_only_the_withdrawn_plan_is_lost(last_hour, expected):
     versions = tuple(map(create_version, (1, 2, 3), ("good", "lost", "good")))
     record = ModelRecord(4, versions, last_release=2, last_release_time=2 * HOUR)
     assert is_newer(create_version(9, "new"), record, rows) == expected
+
+
+def test_release_of_a_deleted_model_blocks_no_new_rows():
+    specification = SimpleNamespace(event_time=SimpleNamespace(resolution=HOUR))
+    files = tuple(create_hours(range(3)))
+    rows = {"first": Dataset(specification, files[:2]), "new": Dataset(specification, files)}
+    record = ModelRecord(4, (create_version(3, "first"),), last_release_time=100 * HOUR)
+    assert is_newer(create_version(9, "new"), record, rows)

@@ -34,7 +34,8 @@ def is_newer(source: Version, record: ModelRecord, rows: Mapping[Digest, Dataset
         if any(time is not None and own_interval + window.resolution <= time for time in times):
             return False
         # The plan of the last release may be lost, and a loaded version names no rows.
-        is_release_known = any(item.version == record.last_release for item in compared)
+        known_numbers = [item.version for item in compared]
+        is_release_known = compared and record.last_release in (0, *known_numbers)
         if record.versions and not is_release_known and record.last_release_time is not None:
             if not _is_rolled_back(record):
                 return own_interval + window.resolution > record.last_release_time
