@@ -12,10 +12,10 @@
 
 **Fix of case 1.** Live logs close a gap with times up to 14 h ahead of the clock, and a simulation with later ones. An import that adds such later rows inside the gap now drops the stored `future_interval`
 if no gap remains. The first fix dropped it in any case, and a model tester showed that one small file 15 h ahead then deleted 100 hours of real rows.
-The second allowed remaining gaps of 14 h, which one such file still bridged.
+The second allowed remaining gaps of 14 h, which one such file still bridged. The third accepted a daily file with 2% of the usual rows, so an eighth is now required.
 With `--time-resolution 1d`, the day that fills the gap can start before that time, like a live one, and the window still stops.
 
-**Cost.** If a second wrong clock fills the whole gap ahead of the live logs, the window moves as for a simulation.
+**Cost.** If a second wrong clock fills the whole gap with that many rows ahead of the live logs, the window moves as for a simulation.
 
 **Case 2 is open.** It is the same input as a wrong first import that correct files follow, for which [the rule](../window-moves.md#the-current-time) is meant. Requiring more current rows, or rows of today,
 would let the first correct files of a quiet night or of a backlog expire. The present rule keeps too many rows instead, which is the smaller harm.

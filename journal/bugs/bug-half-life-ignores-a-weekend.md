@@ -18,3 +18,7 @@ Counting all rows of the next day let one device with a wrong clock do so in 14 
 
 **Cost.** Two full hourly files with a wrong date, up to 7 days ahead, now decay the real rows unless they are over 14 h ahead of the clock. The first hour after a pause still decays nothing,
 because it is the same input as one file with a wrong date.
+
+**Open.** A third tester found two such inputs: nine misdated files of one host of four in a backtest, and a small market whose only rows at night come from one device with a wrong clock. The code before this fix resisted both,
+and 0.4.0 resists no wrong clock. The fix stays, because the old bug needed no fault and recurred every Monday. `test_ages_do_not_follow_one_of_four_hosts_with_a_wrong_date` is expected to fail.
+Untried: storing, at each import, the last interval that the clock confirms, which would protect selections of live logs.

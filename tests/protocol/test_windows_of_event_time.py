@@ -126,6 +126,13 @@ def test_small_file_does_not_bridge_a_short_future_gap():
     assert result.window.future_interval == 82 * HOUR and get_first_hour(result) <= 67 - 167
 
 
+def test_sparse_file_does_not_fill_a_future_gap():
+    result = import_files(None, create_hours(range(48)), 48, 48)
+    result = import_files(result, [create_period(72, 24)], 48, 48)
+    result = import_files(result, [create_period(48, 24, 20)], 48, 48)
+    assert result.window.future_interval == 72 * HOUR
+
+
 def test_shorter_window_and_large_backfill_are_accepted():
     stored = import_files(None, create_hours(range(1000, 1168)), 168)
     assert len(import_files(stored, create_hours([1168], 20), 1).deleted) == 168
@@ -319,6 +326,13 @@ def test_backfill_does_not_change_the_ages(first_hours, first_count, expected):
 )
 def test_ages_follow_files_with_two_usual_hours_after_a_pause(late_files, expected):
     assert find_job_origin([create_period(0, 24), *map(create_file, late_files)]) == expected
+
+
+@mark_known_issue("half-life-ignores-a-weekend")
+def test_ages_do_not_follow_one_of_four_hosts_with_a_wrong_date():
+    files = [create_period(0, 24), *create_hours(range(140, 149), 250)]
+    if (hour := find_job_origin(files)) != 23:
+        raise KnownIssueError(f"ages count from hour={hour}, expected 23")
 
 
 def test_ages_do_not_count_from_a_wrong_year_that_the_window_ignores():

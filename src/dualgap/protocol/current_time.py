@@ -5,9 +5,10 @@ a backtest or a simulation, where the row counts of protocol/intervals.py decide
 """
 
 from bisect import bisect_right
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from dualgap.protocol.intervals import (
+    MAX_LOSS_RATIO,
     MAX_ZONE_OFFSET_SECONDS,
     MIN_POPULATED_ROW_FRACTION,
     IntervalIndex,
@@ -69,11 +70,19 @@ def _advance_future_interval(
     added = (part for part in partitions if part.identity not in stored_identities)
     starts = count_regular_rows(added, None, resolution)
     counts, first = count_regular_rows(partitions, None, resolution), window.future_interval
-    if any(limit < start < first for start in starts) and not any(
-        limit < previous + resolution + seconds <= first
-        for previous, seconds, _ in IntervalIndex(counts).iterate_gaps(resolution)
-    ):
+    if any(limit < x < first for x in starts) and _is_filled(counts, limit, first, resolution):
         return None
     last = max([current_time - current_time % resolution, *(x for x in starts if x <= limit)])
     first = max(first, last + resolution)
     return first if counts and min(counts) < first <= max(counts) else None
+
+
+def _is_filled(counts: Mapping[int, int], after: int, stop: int, resolution: int) -> bool:
+    """Whether the intervals that start in (after, stop] follow no gap, and are not sparse."""
+    index = IntervalIndex(counts)
+    gap_ends = (
+        start + resolution + seconds for start, seconds, _ in index.iterate_gaps(resolution)
+    )
+    usual_count = index.usual_count * ((stop - 1 - after) // resolution)
+    is_sparse = MAX_LOSS_RATIO * index.count_rows(after, stop - 1) < usual_count
+    return not (is_sparse or any(after < end <= stop for end in gap_ends))
