@@ -48,3 +48,8 @@ A third test runs the only server on a loop device, and restarts it from a copy 
 and the mount ends with the server. It passed 7 runs of 17 to 40 s, and fails without `fdatasync`. Power losses with etcd, reordered write-backs and partitions of Raft remain untested on real processes.
 
 Two of 20 new seeds of `EventLogs`, 5022 and 5023, retain old rows after a pause of 400 hours. That matches the known issue of an outage of over 7 days.
+
+## Second reader
+
+Another model checked the later changes, and found them as strict, except the test of requests during an election: with a limit of 10 per worker it no longer caught `MAX_REDIRECT_DELAY_SECONDS = 0.25`, which gives 8.8 and 9.4.
+The limit is now the 8.5 that this reader proposed. Seeds 0 to 24 need at most 8. The reader also found that the browser test of the time left compares two absent values, before and after its change.

@@ -116,7 +116,7 @@ def test_workers_neither_poll_nor_read_the_store_during_an_election(seed):
         (leader,), counts = cluster.list_leaders(), count_worker_messages(cluster)
         leader.begin_outage(loses_power=False)
         await asyncio.sleep(1.2)
-        assert counts["coordinator"] <= 10 * WORKER_COUNT
+        assert counts["coordinator"] <= 8.5 * WORKER_COUNT
         assert await count_included_workers(simulation, 1) == [WORKER_COUNT]
         assert counts["metadata"] == 0
         leader.end_outage()
