@@ -16,3 +16,7 @@ The node then compiles only the kernel that it had missed, and idles at 0.11 GB.
 **Cost.** The five processes took 122 CPU seconds, and a single one 107. If the cache's disk is full, their work is lost and repeated.
 
 **Open.** Without a writable cache, the node still compiles everything itself. A parser also compiles on use, beyond its reservation.
+
+**Correction.** A model tester found that a node which was stopped during its first start left a compiler running for 20 s. The compilers now end with it: `test_process_ends_without_its_node`.
+
+**Open.** With a cache on a full disk, the children store nothing, so a start takes 270 CPU seconds instead of 100. The fix stays, because a killed worker is worse.

@@ -1,5 +1,8 @@
 """The processes that compile kernels at a node's first start."""
 
+import signal
+import subprocess
+import sys
 from types import SimpleNamespace
 from unittest import mock
 
@@ -18,7 +21,7 @@ def list_events(monkeypatch, tmp_path):
 
     def list_events(is_cached=False, core_count=2, memory_bytes=2**31, cache_path=tmp_path):
         def start_module(name, arguments, *others, **options):
-            events.extend(arguments)
+            events.append(arguments[0])
             process = start_real_module(name, arguments, *others, **options)
             return SimpleNamespace(wait=lambda: events.append(str(process.wait())))
 
@@ -62,3 +65,9 @@ def test_no_process_starts_without_a_writable_cache(list_events, cache_path):
 def test_failed_process_does_not_fail_the_node(list_events, monkeypatch):
     monkeypatch.setattr(compiler_process, "KERNEL_LOADERS", {"missing": None})
     assert list_events() == "missing 1 compile compile load"
+
+
+def test_process_ends_without_its_node():
+    (node := subprocess.Popen([sys.executable, "-c", ""])).wait()
+    command = [sys.executable, "-m", compiler_process.MODULE_NAME, "block", str(node.pid)]
+    assert subprocess.run(command).returncode == -signal.SIGKILL

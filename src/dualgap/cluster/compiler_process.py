@@ -1,7 +1,7 @@
 """Compiles a node's kernels in child processes, because a compiler never returns its memory.
 
-`python -m dualgap.cluster.compiler_process [GROUP]` compiles one group, or else all kernels.
-The processes share only the kernel cache. The node compiles what they have not stored in it.
+`python -m dualgap.cluster.compiler_process [GROUP [PARENT_PID]]` compiles one group, or else all
+kernels. The processes share only the kernel cache. The node compiles what they have not stored.
 """
 
 import os
@@ -9,6 +9,7 @@ import subprocess
 import sys
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -18,6 +19,7 @@ from dualgap.checkpoints.weight_loader import import_weight_changes
 from dualgap.cluster.child_processes import start_module
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.process_setup import exclude_unused_modules, freeze_new_objects
+from dualgap.cluster.processes import kill_on_parent_exit
 from dualgap.model.sparse_weights import MAX_DENSE_FEATURE_COUNT, convert_batches
 from dualgap.rows.normalization import normalize_rows
 from dualgap.rows.packed.dictionary import EMPTY_DICTIONARY, count_sample
@@ -73,7 +75,8 @@ class _CompilerStarter(event.Listener):  # type: ignore[misc]
 
 def _compile_groups(names: Sequence[str]) -> None:
     streams = subprocess.DEVNULL, subprocess.DEVNULL, None
-    for process in [start_module(MODULE_NAME, [name], streams, is_detached=True) for name in names]:
+    start_process = partial(start_module, MODULE_NAME, streams=streams, is_detached=True)
+    for process in [start_process([name, str(os.getpid())]) for name in names]:
         process.wait()
 
 
@@ -94,6 +97,8 @@ def load_all_kernels() -> None:
 
 
 if __name__ == "__main__":
+    if sys.argv[2:]:
+        kill_on_parent_exit(int(sys.argv[2]))
     exclude_unused_modules()
     with freeze_new_objects():
         (KERNEL_LOADERS[sys.argv[1]] if sys.argv[1:] else load_all_kernels)()
