@@ -19,3 +19,18 @@ A first import of 800 Parquet files of 1,000 rows took 4.1 to 4.2 s instead of 3
 A profile put about 70% of the added time into `_find_first_values` of `formats/parquet.py`, which reads each column of each file to see whether it has a value. The footer's null counts could answer that without a read.
 
 The journal of each correction has its own cost. The largest for training are in [pass-order.md](pass-order.md): a pass over eight dictionaries takes 12% to 17% longer, and a streamed one 17% to 30%. [Recoded copies](surviving-copies.md#several-dictionaries) have since removed the former, on workers with spare memory.
+
+## The corrections of memory, waits and rounds
+
+    python -m benchmarks.retrain miniature --stages cold,refresh,refresh,audit
+
+An otherwise idle machine with 32 cores ran 09615284 and 3c9b7904 alternately. The first run of 09615284 lost 24 s of CPU time to its host. Rounds were equal.
+
+| Stage | Before, in seconds | After | Ratio of the medians | The same for core-seconds |
+|---|---|---|---|---|
+| Cold | 65.0, 40.6, 41.6 | 44.3, 39.6, 39.9 | 0.96 | 0.99 |
+| First refresh | 15.5, 12.8, 13.9 | 12.7, 14.2, 13.5 | 0.97 | 0.99 |
+| Second refresh | 11.6, 9.0, 9.0 | 9.5, 10.3, 9.5 | 1.05 | 0.96 |
+| Audit | 13.0, 12.0, 11.1 | 12.9, 11.6, 11.8 | 0.99 | 0.98 |
+
+Without the first runs, the second refresh is 10% slower. The first refresh's import took 1.9 s instead of 1.5. Three runs with stragglers neither confirm nor exclude either.

@@ -21,3 +21,9 @@ Those are 134, 167, 167 and 168 in the last run, and 160, 198, 219 and 226 in th
 Expiring sets after a number of jobs was rejected, because many small jobs would then cost a large hourly one its sets.
 
 **Wrong guesses.** The servers' growth was first attributed to feature sets, and a worker's to a large fixed size of each solver. Forty small jobs took only 1.5 MB each.
+
+## Repetition at a78450f1
+
+On a loaded machine, all 1,000 refreshes and the other operations succeeded, and no node was killed. Memory, descriptors and disk use were level.
+**The run still exited with 1**, because one worker's threads grew from 24 to 30 between the second and the last quarter. The other two had reached 28 and 31 earlier, and stayed there.
+Thread pools that start their threads on demand probably explain it, which was not verified. The criterion is unchanged.
