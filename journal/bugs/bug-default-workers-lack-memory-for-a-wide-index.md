@@ -11,4 +11,6 @@ it would also let each worker keep more rows.
 
 **Test.** `test_default_workers_have_room_for_a_wide_index` in `tests/client/test_temporary_cluster.py`.
 
-**Cost.** A remainder of the cores has no thread: 7 cores get three workers of two threads. `cluster start` keeps one worker per core.
+**Correction.** A model tester showed that two workers on five cores got 120% of the memory, and one was killed. The count now divides the cores.
+
+**Cost.** Seven cores with 4 GiB get one worker with seven threads. `cluster start` keeps one worker per core.

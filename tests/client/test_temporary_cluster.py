@@ -29,7 +29,7 @@ def test_job_continues_while_one_worker_runs():
 
 
 @pytest.mark.parametrize(
-    ("core_count", "gigabytes", "expected"), [(8, 8, 8), (8, 4.3, 4), (7, 4.3, 3), (2, 0.5, 1)]
+    ("core_count", "gigabytes", "expected"), [(8, 8, 8), (8, 4.3, 4), (7, 4.3, 1), (2, 0.5, 1)]
 )
 def test_default_workers_have_room_for_a_wide_index(monkeypatch, core_count, gigabytes, expected):
     monkeypatch.setattr(temporary_cluster, "count_cores", lambda: core_count)

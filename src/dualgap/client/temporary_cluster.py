@@ -24,11 +24,15 @@ MIN_MEMORY_BYTES_PER_WORKER = 10**9
 
 
 def choose_worker_count(input_byte_count: int) -> int:
-    """With little memory per core, fewer workers have several threads each."""
+    """With little memory per core, fewer workers have several threads each.
+
+    Their count then divides the cores, because each gets the memory of whole cores.
+    """
     core_count = count_cores()
     thread_count = math.ceil(core_count * MIN_MEMORY_BYTES_PER_WORKER / read_memory_limit())
     input_worker_count = math.ceil(input_byte_count / MIN_BYTES_PER_WORKER)
-    return max(1, min(core_count // thread_count, input_worker_count))
+    divisors = (n for n in range(1, core_count // thread_count + 1) if core_count % n == 0)
+    return max(1, min(max(divisors, default=1), input_worker_count))
 
 
 async def await_with_nodes(
