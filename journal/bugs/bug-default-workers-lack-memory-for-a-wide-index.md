@@ -6,11 +6,8 @@
 
 **Cause.** The default of one worker per core left each 0.31 GB beside its process, and each has its own bitmap of 0.27 GB.
 
-**Fix.** With less than 1 GB per core, the default is fewer workers with several threads each. A smaller allowance for forked processes was rejected, because
-it would also let each worker keep more rows.
+**Tried and undone** (2e72ae0c, 62d56e93). With less than 1 GB per core, the default was fewer workers with several threads. A model tester showed that an ordinary job on 2e7 raw rows then had a worker killed, on 4 to 6 cores with 0.5 GB each.
+Rounding gave the workers up to 129% of the memory, but a count that divides the cores was killed too. The earlier code also is with `--workers 2`, and that cause was not isolated.
+A refusal with a working remedy is the smaller harm. A smaller allowance for forked processes was rejected, because it would also let each worker keep more rows.
 
-**Test.** `test_default_workers_have_room_for_a_wide_index` in `tests/client/test_temporary_cluster.py`.
-
-**Correction.** A model tester showed that two workers on five cores got 120% of the memory, and one was killed. The count now divides the cores.
-
-**Cost.** Seven cores with 4 GiB get one worker with seven threads. `cluster start` keeps one worker per core.
+**Open.** `test_seven_local_workers_with_four_gibibytes_hold_a_wide_index` is expected to fail. `--workers 2` trains that job.

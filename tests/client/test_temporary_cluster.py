@@ -1,7 +1,6 @@
 import pytest
 
 from dualgap import LocalCluster
-from dualgap.client import temporary_cluster
 from dualgap.client.temporary_cluster import TemporaryClient
 from dualgap.errors import UnavailableError
 from tests.client.problems import create_problem
@@ -26,12 +25,3 @@ def test_job_continues_while_one_worker_runs():
         client.import_matrix("rows", *create_problem())
         cluster.kill_nodes(["worker-0"])
         assert client.train_model("model", "rows").certified
-
-
-@pytest.mark.parametrize(
-    ("core_count", "gigabytes", "expected"), [(8, 8, 8), (8, 4.3, 4), (7, 4.3, 1), (2, 0.5, 1)]
-)
-def test_default_workers_have_room_for_a_wide_index(monkeypatch, core_count, gigabytes, expected):
-    monkeypatch.setattr(temporary_cluster, "count_cores", lambda: core_count)
-    monkeypatch.setattr(temporary_cluster, "read_memory_limit", lambda: gigabytes * 1e9)
-    assert temporary_cluster.choose_worker_count(10**9) == expected

@@ -7,6 +7,7 @@ import pytest
 import scipy.sparse
 from msgspec.structs import replace
 
+from dualgap.cluster.memory_limit import PROCESS_BYTES
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.rows.matrices import create_rows
@@ -15,6 +16,7 @@ from dualgap.schema.specification import FeatureSpecification
 from dualgap.training import memory, planning
 from dualgap.training.planning import WarmStart, create_plan
 from dualgap.worker.shared_rows import MAX_COPIED_FRACTION
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 ROW_COUNT, ROW_LENGTH = 4000, 25
 STORED_BYTES = 10**9
@@ -151,3 +153,15 @@ def test_warm_start_abandons_the_shards_of_a_nominal_dimension():
 )
 def test_shards_grow_before_they_become_numerous(column_count, server_count, expected_count):
     assert planning._count_shards(column_count, server_count) == expected_count
+
+
+@mark_known_issue("default-workers-lack-memory-for-a-wide-index")
+def test_seven_local_workers_with_four_gibibytes_hold_a_wide_index():
+    partitions = [create_partition(index * 10**5, 10**5) for index in range(50)]
+    counts = {"row_count": 80_000, "nonzero_count": 2_800_000}
+    partitions = [replace(part, summary=replace(part.summary, **counts)) for part in partitions]
+    try:
+        admit_partitions(partitions, 2**32, 2**32 / 7 - PROCESS_BYTES, 7)
+    except InvalidInputError as error:
+        assert "the workers have" in str(error)
+        raise KnownIssueError(str(error)) from error

@@ -55,7 +55,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=int,
         metavar="K",
         help="use a temporary local cluster of K workers (default without --cluster: one per "
-        "core, and fewer for small files or less than 1 GB of memory per core)",
+        "core, and fewer for small files)",
     )
     add("--threads", type=int, metavar="T", help="per worker (default: the cores divided by K)")
     add(

@@ -10,7 +10,6 @@ from typing import Any, TypeVar
 
 from dualgap.client.client import Client
 from dualgap.cluster.local import LocalCluster, LocalNode
-from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.errors import UnavailableError
 from dualgap.runtime.concurrency import await_with_check
 from dualgap.runtime.parallel import count_cores
@@ -19,20 +18,10 @@ Result = TypeVar("Result")
 NODE_POLL_SECONDS = 0.5
 # A pass over less input is shorter than the messages of a round, and each worker adds rounds.
 MIN_BYTES_PER_WORKER = 16 * 2**20
-# Each worker has its own process and its own index of the features.
-MIN_MEMORY_BYTES_PER_WORKER = 10**9
 
 
 def choose_worker_count(input_byte_count: int) -> int:
-    """With little memory per core, fewer workers have several threads each.
-
-    Their count then divides the cores, because each gets the memory of whole cores.
-    """
-    core_count = count_cores()
-    thread_count = math.ceil(core_count * MIN_MEMORY_BYTES_PER_WORKER / read_memory_limit())
-    input_worker_count = math.ceil(input_byte_count / MIN_BYTES_PER_WORKER)
-    divisors = (n for n in range(1, core_count // thread_count + 1) if core_count % n == 0)
-    return max(1, min(max(divisors, default=1), input_worker_count))
+    return max(1, min(count_cores(), math.ceil(input_byte_count / MIN_BYTES_PER_WORKER)))
 
 
 async def await_with_nodes(
