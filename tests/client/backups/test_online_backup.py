@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -21,6 +22,8 @@ from dualgap.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
+from dualgap.protocol.records import Root
+from dualgap.storage.records import decode_record
 from dualgap.transport.calls import Access
 from tests.client.problems import create_problem
 from tests.files.object_stores import bucket as bucket
@@ -34,7 +37,17 @@ def read_state(client):
 
 
 def wait_for_archive(client):
+    """The jobs leave the root one commit after their rounds, which only a backup shows."""
+
+    def are_jobs_archived():
+        with tempfile.TemporaryDirectory() as directory:
+            backup_id = client.create_backup(directory).backup_id
+            return not decode_record(
+                BackupStore(directory).read_manifest(backup_id).root, Root
+            ).jobs
+
     wait_until(lambda: not any(job.recent_rounds for job in client.list_jobs()))
+    wait_until(are_jobs_archived)
 
 
 @pytest.fixture(scope="module")
